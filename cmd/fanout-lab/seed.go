@@ -6,11 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 	"github.com/dustin/go-humanize"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/lab/neighbours"
@@ -24,6 +27,7 @@ func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	end := momentFlag(cmd, "end", "Where the history ends, if not now.")
 	late := cmd.Flag("late-region", "Leave out one region's last 20 minutes, for a sender that runs that late.").Bool()
 	tenants := cmd.Flag("tenants", "Divide the series among so many tenants, for `fanout up --tenants` and `fanout-lab neighbours`.").Int()
+	mode := cmd.Flag(settings.PlacementName, "The cluster's setting of that name, which the seeder places series by. Give every machine the same.").Enum(placement.ModeNames[1:]...)
 	topologyFile := cmd.Flag("topology", "Seed part of a cluster on several machines: DIR/NAME for each --store. Give every machine the same --end.").ExistingFile()
 	names := cmd.Flag("store", "A store of that topology. May be repeated. With none, only the dataset is noted, for write, check and load.").Strings()
 
@@ -37,6 +41,7 @@ func seedCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 			return err
 		}
 		s := seed.Seeder{Dir: *dir, Fleet: fleet, Through: ledger.At(fleet.Spec().End), Progress: os.Stderr}
+		s.Placement = placement.Mode(slices.Index(placement.ModeNames, *mode))
 		if *tenants > 0 {
 			s.Owner = neighbours.Divide(fleet, *tenants).Owner
 		}

@@ -2,21 +2,19 @@ package store
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
-	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/placement/planner"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/table"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (
-	// loadsLife is how long the planner goes by the loads that it has, and what it has expected since.
-	loadsLife = 250 * time.Millisecond
 	// loadsWait is how long a decision waits for new ones, if the last are older than loadsStale.
-	loadsWait, loadsStale = 200 * time.Millisecond, 5 * time.Second
+	loadsWait, loadsStale = 200 * time.Millisecond, time.Second
 	// loadsPatience is how long one store is given.
 	loadsPatience = 500 * time.Millisecond
 	// loadsIdle is the time without a survey after which its links are closed, or else they would be pinged for ever.
@@ -79,7 +77,7 @@ func (g *loadGauge) recent(ctx context.Context) ([]planner.Load, time.Time) {
 	g.mu.Lock()
 	age, next := time.Since(g.heard), g.next
 	g.mu.Unlock()
-	if age > loadsLife {
+	if age > planner.ReportPeriod {
 		select {
 		case g.wanted <- struct{}{}:
 		default:
@@ -104,19 +102,30 @@ func (n *Node) handleLoads(ctx context.Context, body []byte) ([]byte, error) {
 	}
 	var answer table.LoadAnswer
 	for _, id := range question.Shards {
-		r, err := n.serving(int(id))
-		if err != nil {
-			continue
-		}
-		owned := r.Range()
-		l := &table.Load{Shard: id, First: uint64(owned.First), Last: uint64(owned.Last)}
-		for key, series := range map[placement.ID]int64{{}: r.Samples().Count(samples.ActiveSeries)} {
-			l.Series += series
-			if question.ByKey {
-				l.Keys = append(l.Keys, &table.KeyLoad{Id: key.Proto(), Series: series})
+		if r, err := n.serving(int(id)); err == nil {
+			if l, err := loadOf(&r, question.ByKey); err == nil { // or else another replica is asked
+				answer.Loads = append(answer.Loads, l)
 			}
 		}
-		answer.Loads = append(answer.Loads, l)
 	}
 	return n.marshalHeld(ctx, &answer)
+}
+
+func loadOf(r *shard.Replica, byKey bool) (*table.Load, error) {
+	owned, series := r.Range(), r.ActiveByKey()
+	if series == nil {
+		return nil, errors.New("its labels are damaged")
+	}
+	l := &table.Load{Shard: uint32(r.ID), First: uint64(owned.First), Last: uint64(owned.Last)}
+	for _, n := range series {
+		l.Series += n
+	}
+	if !byKey {
+		return l, nil
+	}
+	samples, err := r.SamplesByKey(series)
+	for key, n := range series {
+		l.Keys = append(l.Keys, &table.KeyLoad{Id: key.Proto(), Series: n, Samples: samples[key]})
+	}
+	return l, err
 }

@@ -21,9 +21,7 @@ import (
 // The store that leads the deciding shard runs the planner of windows. All that it keeps for that is a guess, which the next leader makes anew.
 
 const (
-	// reviewPeriod is the time between two reviews of all windows. One also follows a change of the topology or the settings.
-	reviewPeriod = time.Hour
-	// settleTime is how long a review waits after such a change, or for a new leader, since it needs every shard's answer.
+	// A review also follows a new leader, topology or version of the settings. It waits for settleTime, since it needs every shard's answer.
 	settleTime = 30 * time.Second
 	// choresPeriod is how often the store looks whether anything is due.
 	choresPeriod = time.Second
@@ -178,7 +176,7 @@ func (n *Node) doPlacersChores(ctx context.Context) {
 		case s.Version > 0 && n.withRows(s) != s:
 			_, _ = n.decide(chore, func(s settings.Settings) settings.Settings { return s }) // or else the next look does
 		case s.HasRows && !time.Now().Before(due):
-			due = time.Now().Add(reviewPeriod)
+			due = time.Now().Add(planner.ReviewPeriod)
 			if err := n.review(chore, r); err != nil && ctx.Err() == nil {
 				n.config.Logger.Info("the review of the jobs' windows is put off", "err", err)
 				due = time.Now().Add(2 * settleTime)

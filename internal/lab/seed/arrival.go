@@ -15,22 +15,22 @@ const flushPeriod = 18 * dataset.Interval
 
 func (s Seeder) end() int64 { return slices.Max(s.Through[:]) }
 
-// arrival returns when a target's first samples reached the cluster, if any have.
+// arrival returns when a target's first and last samples reached the cluster, if any have.
 //
 // All of the target's series count as arriving then. The short families lack
 // their older samples only to save disk, and if they were numbered last, the long
 // families would lie closer together than they do on a real store.
-func (s Seeder) arrival(t *dataset.Target) (at int64, ok bool) {
+func (s Seeder) arrival(t *dataset.Target) (at, lastAt int64, ok bool) {
 	through := s.Through[ledger.LaneOf(t.Region, dataset.Requests)]
-	first, _, ok := t.Span(math.MinInt64, through)
-	return first + s.end() - through, ok
+	first, last, ok := t.Span(math.MinInt64, through)
+	return first + s.end() - through, last + s.end() - through, ok
 }
 
 // arrivals returns the targets in the order of their arrival.
 func (s Seeder) arrivals() (targets []*dataset.Target) {
 	times := map[*dataset.Target]int64{}
 	for t := range s.Fleet.Targets(math.MinInt64, s.end()) {
-		if at, ok := s.arrival(t); ok {
+		if at, _, ok := s.arrival(t); ok {
 			targets, times[t] = append(targets, t), at
 		}
 	}
@@ -48,7 +48,7 @@ func (s Seeder) flushes(series []dataset.Series) []samples.Flush {
 	}
 	change := make([]int64, len(flushes)+1) // in the number of live series, at each flush
 	for _, one := range series {
-		arrived, _ := s.arrival(one.Target)
+		arrived, _, _ := s.arrival(one.Target)
 		first, last, _ := one.Target.Span(s.Fleet.Start(one.Family), s.Through.Of(one))
 		flushes[(arrived-start)/flushPeriod].NewSeries++
 		change[(first-start)/flushPeriod]++

@@ -5,8 +5,8 @@
 // numbered as their targets arrived, and blocks and index segments are merged as
 // far as compaction would have merged them.
 //
-// A shard's files depend only on the fleet, the frontier and the number of
-// shards. So its replicas can be links to one copy, or be built on three
+// A shard's files depend only on the fleet, the frontier, the topology and
+// the placement. So its replicas can be links to one copy, or be built on three
 // machines, and agree on every series' id either way.
 package seed
 
@@ -20,12 +20,15 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
@@ -49,6 +52,8 @@ type Seeder struct {
 	Progress io.Writer
 	// Owner, unless it is nil, names the tenant of each series.
 	Owner func(dataset.Series) string
+	// Placement becomes the cluster's setting; 0 leaves that at its default.
+	Placement placement.Mode
 }
 
 // stored returns the labels that a series has on the stores.
@@ -67,7 +72,7 @@ func (s Seeder) Cluster(ctx context.Context, stores int) (*ledger.Ledger, error)
 		buildErr error
 	)
 	folder, err := launch.Create(s.Dir, stores, func(data string, t *topology.Topology, name string) error {
-		once.Do(func() { built, buildErr = s.build(ctx, len(t.Shards), topology.AllShards(len(t.Shards))) })
+		once.Do(func() { built, buildErr = s.build(ctx, t, topology.AllShards(len(t.Shards))) })
 		if buildErr != nil {
 			return buildErr
 		}
@@ -94,7 +99,7 @@ func (s Seeder) Stores(ctx context.Context, t *topology.Topology, names []string
 		shards.Union(topology.SetOf(t.ShardsOn(name)...))
 		replicas += len(t.ShardsOn(name))
 	}
-	built, err := s.build(ctx, len(t.Shards), shards)
+	built, err := s.build(ctx, t, shards)
 	if err != nil {
 		return nil, err
 	}
@@ -131,11 +136,12 @@ func (s Seeder) finish(built Size, linked bool) (*ledger.Ledger, error) {
 type Size struct{ Samples, Bytes int64 }
 
 // build makes the wanted shards in the scratch folder.
-func (s Seeder) build(ctx context.Context, shards int, wanted topology.ShardSet) (total Size, err error) {
+func (s Seeder) build(ctx context.Context, t *topology.Topology, wanted topology.ShardSet) (total Size, err error) {
 	if err := s.removeScratch(); err != nil {
 		return total, err
 	}
-	series := s.deal(shards, wanted)
+	p := newPlacer(t, s.Placement)
+	series := s.deal(p, wanted)
 	var work int64
 	for _, held := range series {
 		for _, one := range held {
@@ -150,6 +156,9 @@ func (s Seeder) build(ctx context.Context, shards int, wanted topology.ShardSet)
 	for id := range wanted.All() {
 		group.Go(func() error {
 			size, err := s.buildShard(ctx, s.scratch(id), series[id], bar)
+			if err == nil && (p.planner != nil || s.Placement != 0) {
+				err = shard.SeedPlacement(s.scratch(id), shard.Owner{Cluster: t.Cluster, Shard: id}, p.layout.Range(id), p.settings, p.table)
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			total = Size{total.Samples + size.Samples, total.Bytes + size.Bytes}
@@ -167,34 +176,58 @@ func (s Seeder) effort(one dataset.Series) int64 {
 }
 
 // deal returns each wanted shard's series that match, in the order of their arrival.
-func (s Seeder) deal(shards int, wanted topology.ShardSet, matchers ...*labels.Matcher) [][]dataset.Series {
-	end, targets := s.end(), s.arrivals()
-	hands := make([][][]dataset.Series, runtime.GOMAXPROCS(0))
-	var wg sync.WaitGroup
-	for i := range hands {
-		hands[i] = make([][]dataset.Series, shards)
-		wg.Go(func() {
-			var pairs []labels.Label
-			for one := range s.Fleet.SelectFrom(targets[i*len(targets)/len(hands):(i+1)*len(targets)/len(hands)], end, matchers...) {
-				pairs = one.AppendLabels(pairs[:0])
-				var h topology.Hash
-				for _, l := range pairs {
-					h.Add(l.Name, l.Value)
-				}
-				if id := h.Shard(shards); wanted.Has(id) && one.Target.Sampled(s.Fleet.Start(one.Family), s.Through.Of(one)) {
-					hands[i][id] = append(hands[i][id], one)
+func (s Seeder) deal(p *placer, wanted topology.ShardSet, matchers ...*labels.Matcher) [][]dataset.Series {
+	const targetsAtOnce = 256
+	dealt, hashed := make([][]dataset.Series, p.layout.Len()), make([][]newcomer, targetsAtOnce)
+	for targets := range slices.Chunk(s.arrivals(), targetsAtOnce) {
+		var wg sync.WaitGroup
+		for i := range targets {
+			wg.Go(func() { hashed[i] = s.appendNewcomers(hashed[i][:0], targets[i], matchers) })
+		}
+		wg.Wait()
+		for i, t := range targets {
+			from, to, _ := s.arrival(t)
+			// A target that had ended before the short families begin lacks them, only to save disk.
+			p.place(hashed[i], float64(t.Size())/float64(len(hashed[i])), from, to)
+			for _, one := range hashed[i] {
+				if wanted.Has(one.shard) {
+					dealt[one.shard] = append(dealt[one.shard], one.Series)
 				}
 			}
-		})
-	}
-	wg.Wait()
-	series := make([][]dataset.Series, shards)
-	for _, hand := range hands {
-		for id := range series {
-			series[id], hand[id] = append(series[id], hand[id]...), nil
 		}
 	}
-	return series
+	return dealt
+}
+
+func (s Seeder) appendNewcomers(dst []newcomer, t *dataset.Target, matchers []*labels.Matcher) []newcomer {
+	var pairs []labels.Label
+	var last placement.Key
+	var lastID placement.ID
+	for one := range s.Fleet.SelectFrom([]*dataset.Target{t}, s.end(), matchers...) {
+		if !t.Sampled(s.Fleet.Start(one.Family), s.Through.Of(one)) {
+			continue
+		}
+		var key placement.Key
+		var h topology.Hash
+		pairs = one.AppendLabels(pairs[:0])
+		for _, l := range pairs {
+			h.Add(l.Name, l.Value)
+			switch l.Name {
+			case model.JobLabel:
+				key.Job = l.Value
+			case placement.NamespaceLabel:
+				key.Namespace = l.Value
+			}
+		}
+		if s.Owner != nil {
+			key.Tenant = s.Owner(one)
+		}
+		if key != last && key.Job != "" {
+			last, lastID = key, key.ID()
+		}
+		dst = append(dst, newcomer{Series: one, key: lastID, hash: h})
+	}
+	return dst
 }
 
 func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Series, bar *progress.Bar) (size Size, err error) {
@@ -226,10 +259,10 @@ func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Ser
 	return size, err
 }
 
-// Weigh builds the first of a cluster's shards with only the series that match,
+// Weigh builds the first of a cluster's shards, by the plain hash, with only the series that match,
 // index included, and removes it again.
 func (s Seeder) Weigh(ctx context.Context, shards int, matchers ...*labels.Matcher) (Size, error) {
-	series := s.deal(shards, topology.SetOf(0), matchers...)[0]
+	series := s.deal(plainPlacer(shards), topology.SetOf(0), matchers...)[0]
 	size, err := s.buildShard(ctx, s.scratch(0), series, progress.New(io.Discard, "", 0))
 	return size, errors.Join(err, s.removeScratch())
 }

@@ -168,6 +168,9 @@ func (m *Machine) wouldAdopt(offered settings.Settings) bool {
 func (m *Machine) adopt(offered settings.Settings) {
 	offered.Floors = m.followFloors(offered)
 	if m.wouldAdopt(offered) {
+		if m.config.Shard == settings.DecidingShard && m.settings.Version == 0 {
+			offered = m.founded(offered)
+		}
 		m.settings = offered
 		m.makeRoom()
 		m.config.OnSettings(offered)

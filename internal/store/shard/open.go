@@ -32,18 +32,25 @@ func Found(dir string) error {
 
 // NoteRestored checks the files that a backup has put in dir, and tells each part of their state. The backup may be another cluster's.
 func NoteRestored(dir string, owner Owner) error {
+	return editState(dir, Config{Owner: owner}, func(m *Machine) {
+		for _, p := range parts {
+			p.restored(m)
+		}
+	})
+}
+
+// editState changes the state in the checkpoint of a shard that is not open. It is then that of the config's cluster.
+func editState(dir string, config Config, edit func(*Machine)) error {
 	db, err := samples.Open(dir, samples.Options{})
 	if err != nil {
 		return err
 	}
-	m := &Machine{config: Config{Owner: owner, Dir: dir, OnSettings: func(settings.Settings) {}, Logger: slog.New(slog.DiscardHandler)}, db: db, limiter: limiter{db: db}}
+	config.Dir, config.OnSettings, config.Logger = dir, func(settings.Settings) {}, slog.New(slog.DiscardHandler)
+	m := &Machine{config: config, db: db, limiter: limiter{db: db}}
 	meta := db.Checkpoint().Meta
 	found, _ := ownerOf(meta) // load reports a state that cannot be decoded
-	owner.Cluster = found.Cluster
-	if err = cmp.Or(owner.check(dir, meta), m.load()); err == nil {
-		for _, p := range parts {
-			p.restored(m)
-		}
+	if err = cmp.Or(Owner{found.Cluster, config.Shard}.check(dir, meta), m.load()); err == nil {
+		edit(m)
 		db.Cut(samples.Checkpoint{Applied: m.applied, Meta: m.encodeState()})
 		err = db.Flush()
 	}

@@ -1,0 +1,46 @@
+package shard
+
+import (
+	"cmp"
+
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+)
+
+// SeedPlacement tells the files that a samples.Builder has finished at Founding by which settings and table their series were placed.
+func SeedPlacement(dir string, owner Owner, owned topology.Range, s settings.Settings, t *placement.Table) error {
+	rows := map[placement.ID]*placement.Row{}
+	for row := range t.All() {
+		for _, w := range row.Windows {
+			if w.PartIn(owned) > 0 {
+				rows[row.ID] = row
+			}
+		}
+	}
+	return editState(dir, Config{Owner: owner, FirstRange: owned}, func(m *Machine) {
+		m.reach(s.ClusterVersion)
+		m.fence.adopt(0, rows)
+		if owner.Shard == settings.DecidingShard {
+			m.settings = s
+			m.table.Store(t)
+		}
+	})
+}
+
+// founded returns the cluster's first settings, given those that the deciding shard's first leader has made of its flags.
+// That store does not know whether the shards were seeded, and how.
+func (m *Machine) founded(offered settings.Settings) settings.Settings {
+	seeded := m.settings
+	offered.Placement, offered.HasRows = cmp.Or(offered.Placement, seeded.Placement), offered.HasRows || seeded.HasRows
+	switch {
+	case seeded.Placement == placement.Hash && offered.Placement == placement.Hash:
+		offered.HasRows, offered.BornWithRows = false, false
+	case seeded.HasRows:
+		offered.BornWithRows = true
+	case m.db.Count(samples.StoredSeries) > 0:
+		offered.BornWithRows = false
+	}
+	return offered
+}
