@@ -73,7 +73,9 @@ func (l *shardQueue) run() {
 			l.router.metrics.retries.Inc()
 			l.failures++
 			l.shortenBatch(0)
-			sleep.For(l.router.ctx, leader.RetryPause)
+			if l.failures > 1 || l.leader == "" { // or else the leader has just been replaced
+				sleep.For(l.router.ctx, leader.RetryPause)
+			}
 			continue
 		}
 		if receipt.Moved || len(l.batch) == 0 {

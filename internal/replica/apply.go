@@ -65,7 +65,9 @@ func (g *Group) feedMachine() {
 	g.work(func() func() {
 		results, err := applyAll(g.machine, entries, loaded)
 		return func() {
-			g.core.stepTimes.observe(stepApply, g.core.host.uptime()-began)
+			took := g.core.host.uptime() - began
+			g.core.stepTimes.observe(stepApply, took)
+			g.core.noteStrain(took)
 			g.noteApplied(entries, results, err)
 			g.paceReplay(began, time.Duration(g.safeTime-from)*time.Millisecond)
 		}

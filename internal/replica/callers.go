@@ -16,6 +16,7 @@ type callers struct {
 	proposals  proposals
 	unflushed  bool // a caller has proposed since the last flush
 	waiters    waiters
+	askers     waiters // see CheckLeader
 }
 
 // abandon fails all who wait.

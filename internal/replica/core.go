@@ -51,7 +51,9 @@ type host interface {
 	lossy(to string) bool
 	// broke reports whether the link to a peer has been down since the last call.
 	broke(to string) bool
-	// muteFor returns how long a peer has owed the answer to a ping, less an allowance for load. It sends none.
+	// ping pings a peer, unless it has just answered. It may be called from any goroutine.
+	ping(peer string)
+	// muteFor returns how long a peer has owed the answer to a ping, less an allowance for load.
 	muteFor(peer string) time.Duration
 	// hangUp frees the link to a store until it is next used.
 	hangUp(to string)
@@ -62,6 +64,8 @@ type host interface {
 	post(ctx context.Context, f func(done func(error))) error
 	// postInRound is post, but f waits a moment, and then runs with all that have been posted so meanwhile.
 	postInRound(ctx context.Context, f func(done func(error))) error
+	// after runs f after a time.
+	after(d time.Duration, f func())
 	// run calls job on another goroutine, and then what job returns.
 	run(job func() func())
 	// fetchExcerpt asks a peer's giveExcerpt for what follows an index.
@@ -100,12 +104,15 @@ type core struct {
 	starvedTill int           // ticks
 	holdUps     holdUps
 	lateness    time.Duration // see noteLateness
+	strain      time.Duration // see noteStrain
 	stepTimes   stepTimes
 	naps        napper
 	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool
 	reachedAt int // ticks; 0 until the first
+
+	looksForLeaders bool // lookForLeaders is due
 
 	looked      clockReading // this process's clocks, when noticeLeap last read them
 	queryClocks queryClocks
@@ -319,6 +326,7 @@ func (c *core) tick() {
 		c.wokeAt = now
 	}
 	c.tickedAt = now
+	c.strain -= c.strain / strainTicks
 	if c.reached.Swap(false) {
 		c.reachedAt = c.ticks
 	}

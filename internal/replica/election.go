@@ -22,9 +22,6 @@ const (
 	restTicks = 2 * silenceTicks
 	// slowTrip is a round trip in which TCP has had to send something twice.
 	slowTrip = 3 * tick
-	// A leader that has owed the answer to a ping for muteFor is paused, cut off or dead, since stores answer pings
-	// however busy their disks and loops are. A follower pings its leader when a query node asks who leads, as it does once a write has to wait.
-	muteFor = 2 * tick
 )
 
 // An election holds a replica's election timers. They are kept here because the library's own timeouts
@@ -47,6 +44,7 @@ type election struct {
 	returnAt          map[uint64]int // by claimant: the value of led from which it may have the lead back
 	followers         followers
 	sluggishness      sluggishness
+	doubt             doubt
 }
 
 func (g *Group) leads() bool {
@@ -83,9 +81,6 @@ func (g *Group) tickFollower() {
 	if g.quiet++; g.quiet >= silenceTicks {
 		_ = g.raft.ForgetLeader() // fails only in a mode that we do not use
 	}
-	if g.leaderIsMuteFor(muteFor) {
-		g.replaceMuteLeader()
-	}
 	if g.campaignAt > g.quiet+2*silenceTicks && slices.ContainsFunc(g.log.configuration().voters, g.core.mayHaveLostAVote) {
 		g.campaignIn(silenceTicks)
 	}
@@ -105,32 +100,6 @@ func (g *Group) campaignEagerly() {
 	g.eagerCampaigns--
 	if g.raft.BasicStatus().GetTerm() == g.log.base.term && g.log.last() == g.log.base.position {
 		_ = g.raft.Campaign()
-	}
-}
-
-func (g *Group) leaderIsMuteFor(d time.Duration) bool {
-	p := g.core.peerByID(g.leader)
-	return p != nil && g.core.host.muteFor(p.name) >= d && g.core.host.uptime()-p.heardAt >= d
-}
-
-// replaceMuteLeader brings the campaign forward, to this very tick for the best of the followers. One that is
-// being held up itself keeps to the usual time, since its leader is likely no worse off. So does one that would need a slow disk's vote.
-func (g *Group) replaceMuteLeader() {
-	if g.rank() < rankCalm || g.core.starved() || g.electionTicks() > silenceTicks {
-		return
-	}
-	p := g.core.peerByID(g.leader)
-	if turn := slices.Index(without(g.preferredLeaders, p.name), g.core.name); turn >= 0 {
-		_ = g.raft.ForgetLeader()
-		g.campaignAt, p.steadySince = g.quiet+rankTicks*turn, g.core.host.uptime()
-	}
-}
-
-// notePreVote lets Raft grant it, if the leader has been mute here too. This store's ping may have left a little later than the candidate's.
-func (g *Group) notePreVote() {
-	if g.leaderIsMuteFor(muteFor / 4) {
-		g.replaceMuteLeader() // in case that the candidate's log is the shorter
-		_ = g.raft.ForgetLeader()
 	}
 }
 
@@ -158,6 +127,10 @@ func (c *core) noteLostVotes(dropped []message) {
 func (g *Group) noteLeaderGone(p *peer, r *report) {
 	if g.raft == nil || g.leader != p.id || r.leading || r.term < g.log.term {
 		return
+	}
+	if g.followed() == p {
+		g.beginDoubt(p)
+		g.doubt.proved = true
 	}
 	_ = g.raft.ForgetLeader()
 	g.campaignIn(0)

@@ -239,7 +239,9 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	}
 	switch kind {
 	case raftpb.MsgPreVote:
-		g.notePreVote()
+		if !g.heedsPreVote(from, m) {
+			return nil
+		}
 	case raftpb.MsgApp:
 		// Raft would acknowledge up to its commit index without a look. One message ends no history, so a repair decides.
 		if m.GetTerm() >= g.log.term && g.log.contradicts(m) {
@@ -334,6 +336,7 @@ func (g *Group) publish() {
 		g.status.Store(&s)
 	}
 	g.logState(s.Serving, s.Problem)
+	g.answerAskers()
 	g.waiters.wake(func(index uint64) bool {
 		return g.sound() && g.applied >= index && max(g.log.commit, g.machine.Durable()) >= index
 	})

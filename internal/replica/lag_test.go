@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
@@ -73,56 +72,6 @@ func TestLeadsReturnInTheOrderOfTheirShards(t *testing.T) {
 	require.Equal(t, returnTicks(0), returnTicks(2), "a triple's shards go together")
 	require.InDelta(t, 6600*time.Millisecond, time.Duration(returnTicks(401)-returnTicks(0))*tick, float64(tick))
 	require.Less(t, time.Duration(returnTicks(11_999))*tick, 12*time.Second)
-}
-
-func TestALeaderThatAnswersNoPingIsSoonReplaced(t *testing.T) {
-	t.Parallel()
-	for seed := range uint64(12) {
-		w := worldWithLongLogs(t, seed)
-		w.pings = true
-		a := w.store("a")
-		w.run(w.upTo(time.Second))
-		switch seed % 3 {
-		case 0:
-			a.kill()
-		case 1:
-			a.process.busyUntil = w.time + time.Minute
-		case 2:
-			w.isolate("a", true, true)
-		}
-		w.until("another leads", 450*time.Millisecond, func() bool { return w.store("b").status(0).Leader })
-	}
-}
-
-func TestTheSecondFollowerReplacesAMuteLeaderIfTheFirstLacksEntries(t *testing.T) {
-	t.Parallel()
-	w := worldWithLongLogs(t, 1)
-	w.cut[[2]string{"a", "b"}] = true
-	w.untilWritesSucceed()
-	w.pings = true
-	w.store("a").kill()
-	w.until("c leads", 7*tick, func() bool { return w.store("c").status(0).Leader })
-}
-
-func TestALeaderThatOnlyOneFollowerCannotPingStays(t *testing.T) {
-	t.Parallel()
-	w := worldWithLongLogs(t, 1)
-	w.pings = true
-	term := w.term()
-	w.cutBetween(w.store("a"), w.store("b"))
-	w.run(4 * time.Second)
-	require.Equal(t, term, w.term())
-}
-
-func TestSimulationWithPings(t *testing.T) {
-	for seed := range *seeds / 6 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			w := newWorld(t, seed, "d", "e", "f")
-			w.pings = true
-			w.simulate()
-		})
-	}
 }
 
 // Each job replays an excerpt, which is about a second of writes.

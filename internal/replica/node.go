@@ -317,12 +317,9 @@ func (n *Node) work(job func() func()) {
 	}
 }
 
-func (n *Node) muteFor(peer string) time.Duration {
-	if overdue := n.cfg.Peers.Get(peer).Overdue(); overdue > 0 {
-		return overdue - 8*n.cfg.Peers.Delay()
-	}
-	return 0
-}
+func (n *Node) ping(peer string)                  { n.cfg.Peers.Get(peer).Probe() }
+func (n *Node) muteFor(peer string) time.Duration { return n.cfg.Peers.Get(peer).Mute() }
+func (n *Node) after(d time.Duration, f func())   { time.AfterFunc(d, func() { n.enqueue(f) }) }
 
 func (n *Node) saveMarks(marks []byte) {
 	if n.cfg.SaveMarks != nil {
@@ -345,7 +342,7 @@ const roundWait = 10 * time.Millisecond
 func (n *Node) postInRound(ctx context.Context, f func(done func(error))) error {
 	return n.postTo(ctx, n.round, f, func() {
 		if !n.roundBegun.Swap(true) {
-			time.AfterFunc(roundWait, func() { n.enqueue(n.endRound) })
+			n.after(roundWait, n.endRound)
 		}
 	})
 }

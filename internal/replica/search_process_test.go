@@ -533,6 +533,8 @@ func (h *searchHost) saveMarks(marks []byte) { h.savedMarks = marks }
 func (*searchHost) rest(string)              {}
 
 func (h *searchHost) hangUp(string)                    {}
+func (h *searchHost) ping(string)                      {}
+func (h *searchHost) after(time.Duration, func())      {}
 func (h *searchHost) muteFor(string) time.Duration     { return 0 }
 func (h *searchHost) broke(string) bool                { return false }
 func (h *searchHost) lossy(string) bool                { return false }
@@ -586,7 +588,7 @@ var unseen = []string{
 	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
 	"file", "archive", "at", "written", "speedMeter", // where the log's bytes lie, and how many there were; the image has the entries
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
-	"syncs",     // how long writes took, which is no time here
+	"syncs", "strain", // how long writes and jobs took, which is no time here
 	"offered",   // whose digests count
 	"logged",    // only what the operator is told depends on it
 	"sizeCache", // protobuf's

@@ -19,6 +19,7 @@ const (
 // noteLateness is told how long after its time the event loop got to a tick. One pause counts for little.
 func (c *core) noteLateness(late time.Duration) {
 	c.stepTimes.observe(stepWake, late)
+	c.noteStrain(late)
 	c.lateness += (min(late, tick) - c.lateness) / latenessTicks
 }
 

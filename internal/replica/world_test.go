@@ -47,7 +47,6 @@ type world struct {
 	cut     map[[2]string]bool // from, to
 	broken  map[[2]string]bool // the same, for links that are reset or rejected, and so lose no packets
 	noise   float64            // the share of messages lost, and of those long delayed
-	pings   bool               // stores ping their peers, as when query nodes ask who leads
 	books   []*book            // by shard
 	sent    int
 	// diskBytes is the size of each store's disk. An archive takes up to a tenth of it.
@@ -226,16 +225,18 @@ type store struct {
 // A process is one run of a store, and its core's host.
 type process struct {
 	*core
-	store     *store
-	started   time.Duration
-	busyUntil time.Duration // syncing, or paused
-	sendsAt   time.Duration // until then, what it sends waits for the CPU
-	syncing   time.Duration // how long a slow disk has held up its present turn
-	inbox     []func()
-	stuckAt   uint64         // if set, its machines can apply nothing from this index on
-	doomed    bool           // the power goes at its next sync
-	owes      map[int]uint64 // by shard: an index that it must have applied to serve
-	transit   map[string]simState
+	store      *store
+	started    time.Duration
+	busyUntil  time.Duration            // syncing, or paused
+	sendsAt    time.Duration            // until then, what it sends waits for the CPU
+	syncing    time.Duration            // how long a slow disk has held up its present turn
+	syncsUntil time.Duration            // until then it is busy with its disk, and so answers pings
+	pinged     map[string]time.Duration // when each peer that owes an answer was
+	inbox      []func()
+	stuckAt    uint64         // if set, its machines can apply nothing from this index on
+	doomed     bool           // the power goes at its next sync
+	owes       map[int]uint64 // by shard: an index that it must have applied to serve
+	transit    map[string]simState
 }
 
 var errPowerCut = errors.New("power cut")
@@ -245,7 +246,7 @@ func (s *store) start() {
 		return
 	}
 	s.say("start %s", s.name)
-	p := &process{store: s, started: s.time, owes: map[int]uint64{}, transit: map[string]simState{}}
+	p := &process{store: s, started: s.time, owes: map[int]uint64{}, transit: map[string]simState{}, pinged: map[string]time.Duration{}}
 	for shard, b := range s.books {
 		p.owes[shard] = b.lastAcked()
 	}
@@ -260,7 +261,8 @@ func (s *store) start() {
 			p.syncing += s.syncTime()
 			p.busyUntil, p.sendsAt = s.time+p.syncing, s.time+p.syncing
 		}
-		if p.busyUntil = max(p.busyUntil, s.time+s.upTo(3*time.Millisecond)); p.doomed {
+		p.busyUntil = max(p.busyUntil, s.time+s.upTo(3*time.Millisecond))
+		if p.syncsUntil = p.busyUntil; p.doomed {
 			panic(errPowerCut)
 		}
 	}
@@ -389,10 +391,31 @@ func (p *process) lossy(to string) bool {
 	return w.noise > 0 || w.isCut(p.name, to) || w.isCut(to, p.name) || max(p.store.tricklesFrom, w.store(to).tricklesFrom) > 0
 }
 
-func (p *process) muteFor(peer string) time.Duration {
+func (p *process) after(d time.Duration, f func()) { p.store.after(d, func() { p.do(f) }) }
+
+// ping is answered by a store that runs, whatever its disk does. Like TCP, it is repeated until it gets through.
+func (p *process) ping(to string) {
+	if _, owed := p.pinged[to]; owed {
+		return
+	}
 	w := p.store.world
-	if q := w.store(peer).process; w.pings && (q == nil || q.busyUntil > w.time || w.isCut(p.name, peer) || w.isCut(peer, p.name)) {
-		return p.uptime() - p.peer(peer).heardAt - tick // which a query node takes to begin to doubt
+	p.pinged[to] = w.time
+	var try func()
+	try = func() {
+		if q := w.store(to).process; q != nil && !q.paused() && !w.isCut(p.name, to) && !w.isCut(to, p.name) {
+			delete(p.pinged, to)
+		} else if p.alive() {
+			w.after(2*time.Millisecond, try)
+		}
+	}
+	w.after(time.Millisecond, try)
+}
+
+func (p *process) paused() bool { return p.busyUntil > max(p.store.time, p.syncsUntil) }
+
+func (p *process) muteFor(peer string) time.Duration {
+	if at, owed := p.pinged[peer]; owed {
+		return p.store.time - at
 	}
 	return 0
 }

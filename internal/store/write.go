@@ -78,7 +78,7 @@ func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) 
 	return n.config.Peers.Get(leader).Call(ctx, method, d.B)
 }
 
-func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
+func (n *Node) handleLeader(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)
 	id := d.Int()
 	if err := d.Finish(); err != nil {
@@ -88,13 +88,13 @@ func (n *Node) handleLeader(_ context.Context, request []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.CheckLeader(ctx)
 	switch status := r.Status(); {
 	case status.Leader:
 		return []byte(n.config.Name), nil
 	case status.LeaderName == "" && status.Problem != "":
 		return nil, failure.New(failure.Unavailable, "%s: %s", n.config.Name, status.Problem)
 	case status.LeaderName != n.config.Name && status.LeaderName != "":
-		n.config.Peers.Get(status.LeaderName).Probe() // The caller may be waiting for it. If it does not answer, the replica campaigns.
 		return []byte(status.LeaderName), nil
 	}
 	return nil, nil

@@ -16,8 +16,8 @@ const (
 	// Patience is how long a leader may take before the other replicas are asked
 	// whether it still leads. A paused one never says that it does not.
 	Patience = 300 * time.Millisecond
-	// pingAfter is how long it may take before it is pinged. If it is late with that answer too, the others are asked at once.
-	pingAfter = 50 * time.Millisecond
+	// pingAfter is how long it may take before it is pinged. If it then stays mute for muteFor, the others are asked at once.
+	pingAfter, muteFor = 20 * time.Millisecond, 8 * time.Millisecond
 	// A search for a leader asks every briskInterval for as long as an election should take, and then every ProbeInterval.
 	briskInterval, briskFor = 20 * time.Millisecond, 500 * time.Millisecond
 	ProbeInterval           = 100 * time.Millisecond
@@ -48,8 +48,9 @@ func (l Link) Attempt(ctx context.Context, leader *string, call func(context.Con
 		}
 	}
 	tried, successor := *leader, make(chan string, 1)
-	doubt := time.AfterFunc(pingAfter, func() {
-		if !l.comesIntoDoubt(ctx, tried) {
+	peer := l.client.Peers.Apart(tried)
+	doubt := time.AfterFunc(pingAfter-peer.Overdue(), func() {
+		if !comesIntoDoubt(ctx, peer) {
 			return
 		}
 		name, _ := l.Seek(ctx, tried) // an error means that the attempt is over
@@ -68,10 +69,13 @@ func (l Link) Attempt(ctx context.Context, leader *string, call func(context.Con
 }
 
 // comesIntoDoubt waits until a leader is late with a ping, or the patience with it is over. It returns false if ctx ends first.
-func (l Link) comesIntoDoubt(ctx context.Context, leader string) bool {
-	peer := l.client.Peers.Apart(leader)
-	for waited := pingAfter; waited < Patience && ctx.Err() == nil && peer.Probe() == transport.Prompt; waited += pingAfter {
-		sleep.For(ctx, pingAfter)
+func comesIntoDoubt(ctx context.Context, leader *transport.Peer) bool {
+	for end := time.Now().Add(Patience - pingAfter); ctx.Err() == nil && time.Now().Before(end); {
+		leader.Probe()
+		if leader.Mute() >= muteFor {
+			break
+		}
+		sleep.For(ctx, min(max(muteFor-leader.Mute(), time.Millisecond), 2*pingAfter))
 	}
 	return ctx.Err() == nil
 }
@@ -152,7 +156,7 @@ func (l Link) Seek(ctx context.Context, except string) (string, error) {
 	}
 	began := time.Now()
 	interval := func() time.Duration {
-		if time.Since(began) < briskFor && (except == "" || peers.Apart(except).Health() > transport.Prompt) { // or else it is only busy
+		if time.Since(began) < briskFor && (except == "" || peers.Apart(except).Mute() >= muteFor) { // or else it is only busy
 			return briskInterval
 		}
 		return ProbeInterval

@@ -35,6 +35,14 @@ func (d *delay) observe(took time.Duration) {
 	d.average += delayWeight * (float64(min(took, delayCap)) - d.average)
 }
 
+// raise is for a delay that stands for the slowest ping, and not for the average.
+func (d *delay) raise(took time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fade()
+	d.average = max(d.average, float64(took))
+}
+
 func (d *delay) recent() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -119,6 +119,15 @@ func (p *Peer) Overdue() time.Duration {
 	return 0
 }
 
+// Mute returns how much longer than load would explain the peer has owed the answer to a ping. It sends none.
+func (p *Peer) Mute() time.Duration {
+	overdue := p.Overdue()
+	if overdue == 0 {
+		return 0
+	}
+	return overdue - 2*p.slowest.recent() - 8*p.peers.Delay()
+}
+
 // ping queues a ping, unless the peer owes an answer or has just been heard. The
 // caller flushes the link that it returns, if any.
 func (p *Peer) ping() *link {
@@ -151,7 +160,11 @@ func (p *Peer) heard(l *link, bytes int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if asked := p.askedAt.Swap(0); asked != 0 {
-		p.peers.delay.observe(time.Duration(now - max(asked, l.dialledAt))) // a peer that was down is not a slow one
+		took := time.Duration(now - max(asked, l.dialledAt)) // a peer that was down is not a slow one
+		p.peers.delay.observe(took)
+		if took < bounds[Silent].fixed { // or else it was paused
+			p.slowest.raise(took)
+		}
 	}
 	p.health.Store(int32(Prompt))
 	p.checked, p.watched = 0, 0

@@ -115,6 +115,7 @@ type Peer struct {
 	stuck    atomic.Bool
 	received atomic.Int64 // bytes, on all its links
 	echo     echoState
+	slowest  delay // of its answers to pings
 
 	// Readings of uptime, in nanoseconds.
 	heardAt     atomic.Int64 // the last bytes

@@ -68,6 +68,9 @@ func (r *Replica) AdvanceClock() {
 // Settings returns those that the replica goes by. They may be of any history, unless it serves.
 func (r *Replica) Settings() settings.Settings { return *r.machine.shownSettings.Load() }
 
+// CheckLeader has a follower replace a leader that is gone: see replica.Group.CheckLeader.
+func (r *Replica) CheckLeader(ctx context.Context) { r.group.CheckLeader(ctx) }
+
 func (r *Replica) Samples() *samples.DB { return r.machine.db }
 
 // SeriesUsage says how near the shard, and its largest job and metric, are to the limits on series.
