@@ -118,8 +118,12 @@ func (c *core) lookForLeaders() {
 }
 
 // noteStrain is told how long the event loop or a machine has been kept from its next step. Load shows in that
-// on all replicas, since all apply the same entries.
-func (c *core) noteStrain(took time.Duration) { c.strain = max(c.strain, min(took, SlowSync)) }
+// on all replicas, since all apply the same entries. A much longer time is a pause.
+func (c *core) noteStrain(took time.Duration) {
+	if took < silence {
+		c.strain = max(c.strain, min(took, SlowSync))
+	}
+}
 
 // leaderIsGone judges an open doubt.
 func (g *Group) leaderIsGone() bool {
