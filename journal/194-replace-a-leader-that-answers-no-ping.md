@@ -1,5 +1,7 @@
 # Replace a leader that answers no ping
 
+[850](850-replace-a-leader-between-ticks.md) replaces this.
+
 ## Problem, and how we knew
 
 On `slice`, a run with a paused zone had a p99 of 0.8 to 1.0 s for writes, against a target of 500 ms. Writes are as quick as ever while the zone is away. The tail is the election:

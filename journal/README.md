@@ -190,6 +190,7 @@ Add a line here for each new entry; a test checks that.
 | [309](309-what-a-sample-costs-now.md) | What a sample costs now |
 | [357](357-hand-writes-off-from-a-starved-query-node.md) | Hand writes off from a query node that is short of cores |
 | [358](358-lead-where-the-loop-wakes-promptly.md) | Lead where the event loop wakes promptly |
+| [850](850-replace-a-leader-between-ticks.md) | Replace a silent leader between ticks, on the followers' own evidence |
 | [380](380-repeat-a-handover.md) | Repeat a handover whose messages are dropped |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
