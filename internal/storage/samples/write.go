@@ -139,7 +139,9 @@ func (db *DB) CreateNew(key []byte, digest Digest) (ID, error) {
 	if db.writer.spans.next.Load() == math.MaxUint32 {
 		return 0, ErrOutOfIDs
 	}
-	w, size := &db.writer, index.RecentBytes(key)
+	// What a series takes depends on which of its labels are new. So the memory of each is reserved as the next comes.
+	w := &db.writer
+	size := w.head.recent.Bytes() - int(w.head.keyBytes)
 	if err := db.makeRoom(size); err != nil {
 		return 0, err
 	}

@@ -209,18 +209,19 @@ func (s *Segment) valuesOf(name string, ids iter.Seq[ID], about int, c *Collecto
 }
 
 func (r *Recent) namesOf(ids iter.Seq[ID], c *Collector) {
+	keys := r.snapshot()
 	for id := range ids {
-		for key := r.key(id); key != ""; {
-			var name string
-			name, _, key = cutPair(key)
+		for pair := range keys.pairsOf(int(id - r.base)) {
+			name, _ := cutString(pair)
 			c.offer(name, id)
 		}
 	}
 }
 
 func (r *Recent) valuesOf(name string, ids iter.Seq[ID], _ int, c *Collector) {
+	keys := r.snapshot()
 	for id := range ids {
-		if value := keyValue(r.key(id), name); value != "" {
+		if value := keys.value(int(id-r.base), name); value != "" {
 			c.offer(value, id)
 		}
 	}

@@ -69,7 +69,7 @@ func (s *Segment) dictionary(c column) *dictionary {
 
 // home returns where the search for a value starts, and the bits that its slot has above its code.
 func (d *dictionary) home(c column, value string) (at int, tag uint32) {
-	hash := maphash.String(labelSeed, value)
+	hash := maphash.String(pairSeed, value)
 	return int(hash>>32) & (len(d.slots) - 1), uint32(hash) << c.codeBits()
 }
 

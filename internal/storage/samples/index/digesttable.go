@@ -19,7 +19,7 @@ func (t *digestTable) add(d Digest) {
 		t.grow()
 	}
 	slot := t.slotOf(&d)
-	t.list = append(t.list, d)
+	t.list = append(doubled(t.list, 1), d)
 	*slot = d.hash()<<32 | uint64(len(t.list))
 }
 

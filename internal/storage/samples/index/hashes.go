@@ -25,8 +25,8 @@ func (x Index) Hashes(from ID) iter.Seq2[ID, topology.Hash] {
 				}
 			case *Recent:
 				keys := p.snapshot()
-				for id := max(from, p.base); int(id-p.base) < len(keys); id++ {
-					if !yield(id, hashOf(keys[id-p.base])) {
+				for id := max(from, p.base); int(id-p.base) < keys.len(); id++ {
+					if !yield(id, keys.hash(int(id-p.base))) {
 						return
 					}
 				}
@@ -40,6 +40,13 @@ func hashOf(key string) (h topology.Hash) {
 		var name, value string
 		name, value, key = cutPair(key)
 		h.Add(name, value)
+	}
+	return h
+}
+
+func (l *keyList) hash(row int) (h topology.Hash) {
+	for pair := range l.pairsOf(row) {
+		h += hashOf(pair)
 	}
 	return h
 }
@@ -146,13 +153,13 @@ func (r *Recent) findHashes(name, value string, sought []topology.Hash, takes fu
 	}
 	r.hashing.Lock()
 	defer r.hashing.Unlock()
-	r.hashes = append(r.hashes, make([]topology.Hash, max(len(keys)-len(r.hashes), 0))...)
-	for i, key := range keys {
+	r.hashes = append(r.hashes, make([]topology.Hash, max(keys.len()-len(r.hashes), 0))...)
+	for i := range keys.len() {
 		if !signatures[i].covers(wanted) {
 			continue
 		}
 		if r.hashes[i] == 0 {
-			r.hashes[i] = hashOf(key)
+			r.hashes[i] = keys.hash(i)
 		}
 		h, id := r.hashes[i], r.base+ID(i)
 		if filter[h/64%64]>>(h%64)&1 == 0 {
@@ -161,7 +168,7 @@ func (r *Recent) findHashes(name, value string, sought []topology.Hash, takes fu
 		if _, has := found[h]; has {
 			continue
 		}
-		if _, isSought := slices.BinarySearch(sought, h); isSought && keyValue(key, name) == value && takes(id) {
+		if _, isSought := slices.BinarySearch(sought, h); isSought && keys.value(i, name) == value && takes(id) {
 			found[h] = id
 		}
 	}

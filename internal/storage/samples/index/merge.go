@@ -32,7 +32,9 @@ func Merge(path string, files []*SegmentFile, recent []*Recent, room int, keep f
 		inputs = append(inputs, &f.unverified)
 	}
 	for _, r := range recent {
-		inputs = append(inputs, r.sorted()...)
+		if t := r.sorted(); t != nil {
+			inputs = append(inputs, t)
+		}
 	}
 	err = mapped.WithScratch(filepath.Dir(path), func(scratch *mapped.Scratch) error {
 		scratch.Allow(room)

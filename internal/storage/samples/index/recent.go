@@ -14,13 +14,15 @@ import (
 
 // Recent holds new series until they are written to a segment. It has no
 // postings, and a selection looks at every series, so its owner keeps it short.
-// It is safe for concurrent use.
+// It may have one writer, and any number of readers.
 type Recent struct {
 	base   ID
 	signed ID // at most base: see After
 
+	writer keyWriter // only Add changes it
+
 	mu         sync.RWMutex
-	keys       []string    // of base, base+1, ...
+	keys       keyList     // of base, base+1, ...
 	signatures []Signature // of signed, signed+1, ...
 	digests    digestTable // beside keys
 
@@ -63,44 +65,48 @@ func (r *Recent) Skip(wanted Signature, from, to ID) ID {
 
 // Add copies a valid key that has some digest, and gives it the next id.
 func (r *Recent) Add(key []byte, digest Digest) ID {
+	signature := r.writer.add(alias(key))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	id := r.base + ID(len(r.keys))
-	r.keys = append(r.keys, string(key))
+	r.keys = r.writer.keyList
 	r.digests.add(digest)
-	r.signatures = append(r.signatures, signatureOf(key))
-	return id
+	r.signatures = append(doubled(r.signatures, 1), signature)
+	return r.base + ID(r.keys.len()-1)
 }
 
-func (r *Recent) snapshot() []string {
+func (r *Recent) snapshot() keyList {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	return r.keys
 }
 
-func (r *Recent) Len() int { return len(r.snapshot()) }
-
-// RecentBytes bounds the memory of a series in a Recent: its key, its signature, its hash, its place in
-// the table, and its share of what sorted returns.
-func RecentBytes(key []byte) int { return 96 + 3*len(key) }
-
-// batchBytes is the keys that one Builder takes. Its map can be twenty times their size.
-const batchBytes = 256 << 10
-
-func (r *Recent) sorted() (batches []*tables) {
-	var b Builder
+func (r *Recent) Len() int {
 	r.mu.RLock()
-	keys, digests, bytes := r.keys, r.digests.list, 0
+	defer r.mu.RUnlock()
+	return r.keys.len()
+}
+
+// Bytes bounds the memory of the series so far, with what sorted returns for them. Only the writer may call it.
+func (r *Recent) Bytes() int {
+	const seriesBytes = 2*20 + 4*8 + 2*16 + 8 // its digest, that one's slots, its signature and its hash
+	return r.writer.bytes() + seriesBytes*r.writer.len()
+}
+
+// sorted returns the tables that a merge reads, or nil if there is no series.
+func (r *Recent) sorted() *tables {
+	r.mu.RLock()
+	keys, digests := r.keys, r.digests.list
 	r.mu.RUnlock()
-	for i, key := range keys {
-		b.add(r.base+ID(i), key)
-		if bytes += len(key); bytes >= batchBytes || i+1 == len(keys) {
-			t := b.finish()
-			t.known = digests[i+1-len(t.ids) : i+1]
-			batches, bytes = append(batches, t), 0
-		}
+	if keys.len() == 0 {
+		return nil
 	}
-	return batches
+	ids := make([]ID, keys.len())
+	for i := range ids {
+		ids[i] = r.base + ID(i)
+	}
+	t := keys.sorted(ids)
+	t.known = digests
+	return t
 }
 
 func (r *Recent) first() ID { return r.base }
@@ -132,10 +138,10 @@ func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budge
 		}
 	}
 	signatures := r.signedSoFar() // after keys, so that it has all of theirs
-	for id := max(in.From, r.base); id < min(in.To, r.base+ID(len(keys))); id++ {
+	for id := max(in.From, r.base); id < min(in.To, r.base+ID(keys.len())); id++ {
 		matches := signatures[id-r.signed].covers(wanted)
 		for i := 0; i < len(matchers) && matches; i++ {
-			if matches, err = matchers[i].Match(scope, keyValue(keys[id-r.base], matchers[i].Name)); err != nil {
+			if matches, err = matchers[i].Match(scope, keys.value(int(id-r.base), matchers[i].Name)); err != nil {
 				return nil, err
 			}
 		}
@@ -149,15 +155,17 @@ func (r *Recent) match(dst []ID, ms []*labels.Matcher, in Bounds, account *budge
 	return dst, nil
 }
 
-func (r *Recent) key(id ID) string {
-	if keys := r.snapshot(); int(id-r.base) < len(keys) {
-		return keys[id-r.base]
+func (r *Recent) appendKey(dst []byte, id ID) []byte {
+	keys := r.snapshot()
+	for pair := range keys.pairsOf(int(id - r.base)) {
+		dst = append(dst, pair...)
 	}
-	return ""
+	return dst
 }
 
-func (r *Recent) appendKey(dst []byte, id ID) []byte { return append(dst, r.key(id)...) }
-
 func (r *Recent) label(name string) func(ID) string {
-	return func(id ID) string { return keyValue(r.key(id), name) }
+	return func(id ID) string {
+		keys := r.snapshot()
+		return keys.value(int(id-r.base), name)
+	}
 }

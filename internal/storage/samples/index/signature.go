@@ -1,10 +1,6 @@
 package index
 
-import (
-	"hash/maphash"
-
-	"github.com/prometheus/prometheus/model/labels"
-)
+import "github.com/prometheus/prometheus/model/labels"
 
 // A Signature is a Bloom filter of some labels. A series can satisfy a selector only if its signature has
 // every bit of the selector's. So a new series is ruled out by 16 bytes in a list, and its key is not read.
@@ -12,10 +8,11 @@ import (
 // The zero value has no labels, and rules out nothing.
 type Signature [2]uint64
 
-var labelSeed = maphash.MakeSeed()
-
 func (s *Signature) add(name, value string) {
-	h := maphash.Comparable(labelSeed, labels.Label{Name: name, Value: value})
+	s.addHash(hashPair(alias(AppendLabel(make([]byte, 0, 128), name, value))))
+}
+
+func (s *Signature) addHash(h uint32) {
 	s[0] |= 1<<(h%64) | 1<<(h>>8%64)
 	s[1] |= 1<<(h>>16%64) | 1<<(h>>24%64)
 }
@@ -28,10 +25,3 @@ func (s *Signature) Require(m *labels.Matcher) {
 }
 
 func (s *Signature) covers(t Signature) bool { return t[0]&^s[0]|t[1]&^s[1] == 0 }
-
-func signatureOf(key []byte) (s Signature) {
-	for name, value := range KeyPairs(key) {
-		s.add(name, value)
-	}
-	return s
-}

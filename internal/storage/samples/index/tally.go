@@ -57,10 +57,10 @@ func (s *Segment) countPairs(ids []ID, account *budget.Account, visit func(name,
 }
 
 func (r *Recent) countPairs(ids []ID, _ *budget.Account, visit func(name, value string, series int) error) error {
+	keys := r.snapshot()
 	for _, id := range ids {
-		for key := r.key(id); key != ""; {
-			var name, value string
-			name, value, key = cutPair(key)
+		for pair := range keys.pairsOf(int(id - r.base)) {
+			name, value, _ := cutPair(pair)
 			if err := visit(name, value, 1); err != nil {
 				return err
 			}

@@ -1,0 +1,148 @@
+package index
+
+import (
+	"hash/maphash"
+	"iter"
+	"slices"
+)
+
+// A keyList holds keys as rows of numbers, and the bytes of each distinct pair once. Pairs are numbered
+// in the order first seen. It only grows, so a copy of the struct is a snapshot.
+type keyList struct {
+	pairs lists[byte]
+	rows  lists[uint32]
+}
+
+func (l *keyList) len() int { return max(l.rows.len(), 0) }
+
+// pairsOf yields the pairs of a key as they are encoded, or none if the list has no such row.
+func (l *keyList) pairsOf(row int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		if uint(row) >= uint(l.len()) {
+			return
+		}
+		for _, n := range l.rows.at(uint32(row)) {
+			if !yield(alias(l.pairs.at(n))) {
+				return
+			}
+		}
+	}
+}
+
+// value is KeyValue for a row.
+func (l *keyList) value(row int, name string) string {
+	for pair := range l.pairsOf(row) {
+		if own, rest := cutString(pair); own == name {
+			value, _ := cutString(rest)
+			return value
+		}
+	}
+	return ""
+}
+
+// sorted returns the tables that a merge reads, for keys that have these ids.
+func (l *keyList) sorted(ids []ID) *tables {
+	order := make([]uint32, l.pairs.len())
+	for n := range order {
+		order[n] = uint32(n)
+	}
+	slices.SortFunc(order, func(a, b uint32) int { return comparePairs(alias(l.pairs.at(a)), alias(l.pairs.at(b))) })
+	t := &tables{ids: ids, pairs: makeLists[byte](nil, len(order), len(l.pairs.items)), rows: lists[uint32]{l.rows.starts, make([]uint32, len(l.rows.items))}}
+	rank := make([]uint32, len(order))
+	for i, n := range order {
+		rank[n] = uint32(i)
+		t.pairs.add(l.pairs.at(n))
+	}
+	for i, n := range l.rows.items {
+		t.rows.items[i] = rank[n]
+	}
+	return t
+}
+
+// A keyWriter adds to a keyList. The zero value is empty.
+type keyWriter struct {
+	keyList
+	facts []pairFacts // beside pairs
+	first uint32      // the first pair of the last key
+	slots []uint32    // 1 + a pair, by open addressing; at most half full
+}
+
+type pairFacts struct {
+	hash uint32
+	next uint32 // the pair that last followed it in a key, which is the best guess for the next key
+}
+
+// add copies a valid key, and returns its signature.
+func (w *keyWriter) add(key string) (signature Signature) {
+	if w.rows.starts == nil {
+		w.pairs.starts, w.rows.starts = []uint32{0}, []uint32{0}
+	}
+	const none = ^uint32(0)
+	row := doubled(w.rows.items, 16)
+	for before, n := none, w.first; key != ""; before, n = n, w.facts[n].next {
+		var pair []byte
+		if int(n) < len(w.facts) {
+			pair = w.pairs.at(n)
+		}
+		if pair == nil || len(key) < len(pair) || key[:len(pair)] != alias(pair) {
+			_, _, rest := cutPair(key)
+			n = w.number(key[:len(key)-len(rest)])
+			if pair = w.pairs.at(n); before == none {
+				w.first = n
+			} else {
+				w.facts[before].next = n
+			}
+		}
+		signature.addHash(w.facts[n].hash)
+		row, key = append(row, n), key[len(pair):]
+	}
+	w.rows = lists[uint32]{append(doubled(w.rows.starts, 1), uint32(len(row))), row}
+	return signature
+}
+
+// number returns that of a pair, which it adds if need be.
+func (w *keyWriter) number(pair string) uint32 {
+	if 2*len(w.facts) >= len(w.slots) {
+		w.slots = make([]uint32, max(2*len(w.slots), 64))
+		for n, f := range w.facts {
+			*w.slotOf(f.hash, "") = uint32(n) + 1
+		}
+	}
+	hash := hashPair(pair)
+	slot := w.slotOf(hash, pair)
+	if *slot == 0 {
+		w.pairs.items = append(doubled(w.pairs.items, len(pair)), pair...)
+		w.pairs.starts = append(doubled(w.pairs.starts, 1), uint32(len(w.pairs.items)))
+		w.facts = append(doubled(w.facts, 1), pairFacts{hash: hash})
+		*slot = uint32(len(w.facts))
+	}
+	return *slot - 1
+}
+
+// slotOf returns the slot of a pair, or else the empty one that it would get.
+func (w *keyWriter) slotOf(hash uint32, pair string) *uint32 {
+	for i := int(hash) & (len(w.slots) - 1); ; i = (i + 1) & (len(w.slots) - 1) {
+		if n := w.slots[i]; n == 0 || w.facts[n-1].hash == hash && alias(w.pairs.at(n-1)) == pair {
+			return &w.slots[i]
+		}
+	}
+}
+
+// bytes bounds the memory of the writer, and of what sorted returns.
+func (w *keyWriter) bytes() int {
+	const pairBytes, rowBytes = 2*(4+8) + 4*4 + 3*4, 2*4 + 4
+	return 3*len(w.pairs.items) + pairBytes*len(w.facts) + 3*4*len(w.rows.items) + rowBytes*w.len()
+}
+
+// pairSeed is secret, so that no sender can choose pairs that crowd one part of a table.
+var pairSeed = maphash.MakeSeed()
+
+func hashPair(pair string) uint32 { return uint32(maphash.String(pairSeed, pair)) }
+
+// doubled is slices.Grow for a list that gets long. Growing by quarters, as append does, would copy it five times over.
+func doubled[T any](list []T, n int) []T {
+	if len(list)+n <= cap(list) {
+		return list
+	}
+	return append(make([]T, 0, 2*len(list)+n), list...)
+}
