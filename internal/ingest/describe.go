@@ -12,7 +12,9 @@ func (r *request) Describe(e metadata.Entry, ofSeries bool) {
 	if e == r.described || r.phase == counting {
 		return
 	}
-	if !ofSeries || !r.metadataTable.WouldAdd(e) || !r.holdBack(e) {
+	if r.metadataTable.HasHeard(e, &r.describedOn) {
+		r.described = e
+	} else if !ofSeries || !r.metadataTable.WouldAdd(e) || !r.holdBack(e) {
 		r.described = e
 		r.metadataTable.Report(e)
 	}

@@ -73,6 +73,7 @@ type request struct {
 
 	metadataTable *metadata.Table // may be nil
 	described     metadata.Entry  // the last that it was given
+	describedOn   metadata.Day
 
 	senders        []sender          // of HA groups
 	senderNumbers  map[string]uint16 // by ID, 1 + the index in senders

@@ -5,6 +5,7 @@
 package remotewrite
 
 import (
+	"encoding/binary"
 	"math"
 	"slices"
 
@@ -44,8 +45,13 @@ func (r *Request) Keep() { r.keeps = true }
 
 // Float adds a sample to the current series.
 func (r *Request) Float(t int64, value float64) {
-	b := appendDouble(r.field(seriesSamples, doubleBytes+1+protowire.SizeVarint(uint64(t)))[:0], sampleValue, value)
-	_ = protowire.AppendVarint(protowire.AppendTag(b, sampleTime, protowire.VarintType), uint64(t))
+	const mostBytes = 2 + doubleBytes + 1 + binary.MaxVarintLen64
+	start := len(r.series)
+	b := (*[mostBytes]byte)(r.room(mostBytes))
+	b[0], b[2], b[11] = seriesSamples<<3|byte(protowire.BytesType), sampleValue<<3|byte(protowire.Fixed64Type), sampleTime<<3|byte(protowire.VarintType)
+	binary.LittleEndian.PutUint64(b[3:], math.Float64bits(value))
+	size := 12 + binary.PutUvarint(b[12:], uint64(t))
+	b[1], r.series = byte(size-2), r.series[:start+size]
 	r.keeps = true
 }
 
@@ -93,6 +99,14 @@ func (r *Request) field(number protowire.Number, size int) []byte {
 	b := protowire.AppendVarint(protowire.AppendTag(r.series, number, protowire.BytesType), uint64(size))
 	r.series = slices.Grow(b, size)[:len(b)+size]
 	return r.series[len(b):]
+}
+
+// room returns so many bytes past the end of the current series.
+func (r *Request) room(size int) []byte {
+	if cap(r.series)-len(r.series) < size {
+		r.series = slices.Grow(r.series, size)
+	}
+	return r.series[len(r.series):][:size]
 }
 
 const doubleBytes = 1 + 8

@@ -5,6 +5,8 @@
 package decode
 
 import (
+	"fmt"
+
 	"github.com/prometheus/prometheus/model/exemplar"
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -58,7 +60,7 @@ type Decoder struct {
 	series  Series
 
 	exemplarLabels exemplarLabels
-	encoded        remotewrite.Request // see Add
+	encoded        remotewrite.Request // see addSample
 }
 
 // New returns a decoder for one request.
@@ -88,21 +90,42 @@ type Sample struct {
 	Metadata  metadata.Entry
 }
 
-// Add takes such a sample by way of remote write's encoding, so that it passes the same checks.
+// Add takes such a sample. It passes the same checks as one of remote write.
 func (d *Decoder) Add(s *Sample) error {
 	d.series.reset()
 	s.Labels.Range(func(l labels.Label) { d.series.Add(l.Name, l.Value) })
-	d.encoded.Reset()
-	if s.H != nil {
-		d.encoded.Histogram(s.T, s.H)
-	} else {
-		d.encoded.Float(s.T, s.F)
-	}
-	series := Fields{Message: d.encoded.Bytes()}
-	series.Next()
-	if err := d.samples(series.Bytes(), v1Histogram); err != nil {
+	if err := d.addSample(s); err != nil {
 		return err
 	}
 	d.addTranslated(s.Exemplars, s.T)
 	return d.describe(s.Metadata, true)
+}
+
+func (d *Decoder) addSample(s *Sample) error {
+	if s.H != nil {
+		d.encoded.Reset()
+		d.encoded.Histogram(s.T, s.H)
+		series := Fields{Message: d.encoded.Bytes()}
+		series.Next()
+		return d.samples(series.Bytes(), v1Histogram)
+	}
+	if err := d.startSeries(); err != nil {
+		return err
+	}
+	if d.series.Flaw != "" {
+		d.refuseSample()
+		return nil
+	}
+	return d.out.Add(s.T, s.F, nil)
+}
+
+// startSeries follows the labels of a series.
+func (d *Decoder) startSeries() error {
+	d.series.Finish()
+	return d.out.StartSeries(&d.series)
+}
+
+// refuseSample counts a sample of a series that has a Flaw.
+func (d *Decoder) refuseSample() {
+	d.out.Invalid(func() string { return fmt.Sprintf("series %s: %s", d.series.String(), d.series.Flaw) })
 }

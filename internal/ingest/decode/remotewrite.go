@@ -271,8 +271,7 @@ func shortVarint(word uint32) (v, size uint32) {
 
 // samples adds the samples of the series whose labels have just been read.
 func (d *Decoder) samples(series []byte, histogramTag uint64) error {
-	d.series.Finish()
-	if err := d.out.StartSeries(&d.series); err != nil {
+	if err := d.startSeries(); err != nil {
 		return err
 	}
 	f := Fields{Message: series}
@@ -303,7 +302,7 @@ func (d *Decoder) samples(series []byte, histogramTag uint64) error {
 			}
 			continue
 		case d.series.Flaw != "":
-			d.out.Invalid(func() string { return fmt.Sprintf("series %s: %s", d.series.String(), d.series.Flaw) })
+			d.refuseSample()
 			continue
 		case f.Tag == seriesSample:
 			if record.T, record.F, err = parseSample(f.Bytes()); err != nil {

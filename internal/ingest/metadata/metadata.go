@@ -150,6 +150,27 @@ func (t *Table) Report(e Entry) {
 	}
 }
 
+// A Day is the day on which some reports are made. Its zero value has yet to be read from the table's clock, which is slow.
+type Day int64
+
+// HasHeard reports whether an entry has already been reported on a day, so that Report would change nothing.
+func (t *Table) HasHeard(e Entry, on *Day) bool {
+	if t == nil {
+		return true
+	}
+	if *on == 0 {
+		*on = Day(t.today())
+	}
+	return t.hasSince(e, int64(*on))
+}
+
+func (t *Table) hasSince(e Entry, day int64) bool {
+	t.mu.RLock()
+	own := t.held[e.digest()]
+	t.mu.RUnlock()
+	return own != nil && own.day.Load() >= day
+}
+
 // WouldAdd reports whether an entry is new, and there is room for it.
 func (t *Table) WouldAdd(e Entry) bool {
 	if t == nil {
@@ -161,17 +182,15 @@ func (t *Table) WouldAdd(e Entry) bool {
 }
 
 func (t *Table) add(e Entry, day int64, fromSender bool) {
-	t.mu.RLock()
-	own := t.held[e.digest()]
-	t.mu.RUnlock()
-	if own != nil && own.day.Load() >= day {
+	if t.hasSince(e, day) {
 		return
 	}
 	valid := func(s string) string { return strings.Clone(strings.ToValidUTF8(s, "?")) } // so that it survives JSON
 	e = Entry{valid(e.Name), valid(e.Type), valid(e.Help), valid(e.Unit), valid(e.Owner)}
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if own = t.held[e.digest()]; own == nil {
+	own := t.held[e.digest()]
+	if own == nil {
 		erased := len(t.marks) > 0 && t.marks[e.hash()].erased()
 		if erased && !fromSender || !t.hasRoomFor(e) { // until expire has made room
 			return

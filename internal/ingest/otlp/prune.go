@@ -109,9 +109,11 @@ func (p *pruner) admitName(m pmetric.Metric) (flaw string) {
 	if length > decode.MaxLabelBytes {
 		return decode.TooLarge
 	}
-	namer := otlptranslator.MetricNamer{WithMetricSuffixes: p.settings.AddMetricSuffixes, UTF8Allowed: p.settings.AllowUTF8}
-	if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
-		return "its name has no letter or digit"
+	if !strings.ContainsFunc(m.Name(), isAlphanumeric) { // The namer takes any other.
+		namer := otlptranslator.MetricNamer{WithMetricSuffixes: p.settings.AddMetricSuffixes, UTF8Allowed: p.settings.AllowUTF8}
+		if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
+			return "its name has no letter or digit"
+		}
 	}
 	p.retained += textCopies * int64(length)
 	return ""

@@ -63,13 +63,14 @@ func (l *keyList) sorted(ids []ID) *tables {
 type keyWriter struct {
 	keyList
 	facts []pairFacts // beside pairs
-	first uint32      // the first pair of the last key
 	slots []uint32    // 1 + a pair, by open addressing; at most half full
+	// follows has, by the hash of a name, the pair that last followed it in a key. That spares most searches.
+	follows [256]uint32
 }
 
 type pairFacts struct {
-	hash uint32
-	next uint32 // the pair that last followed it in a key, which is the best guess for the next key
+	hash     uint32
+	nameHash uint8
 }
 
 // add copies a valid key, and returns its signature.
@@ -77,24 +78,20 @@ func (w *keyWriter) add(key string) (signature Signature) {
 	if w.rows.starts == nil {
 		w.pairs.starts, w.rows.starts = []uint32{0}, []uint32{0}
 	}
-	const none = ^uint32(0)
 	row := doubled(w.rows.items, 16)
-	for before, n := none, w.first; key != ""; before, n = n, w.facts[n].next {
+	for guess := &w.follows[0]; key != ""; {
 		var pair []byte
-		if int(n) < len(w.facts) {
-			pair = w.pairs.at(n)
+		if int(*guess) < len(w.facts) {
+			pair = w.pairs.at(*guess)
 		}
 		if pair == nil || len(key) < len(pair) || key[:len(pair)] != alias(pair) {
 			_, _, rest := cutPair(key)
-			n = w.number(key[:len(key)-len(rest)])
-			if pair = w.pairs.at(n); before == none {
-				w.first = n
-			} else {
-				w.facts[before].next = n
-			}
+			*guess = w.number(key[:len(key)-len(rest)])
+			pair = w.pairs.at(*guess)
 		}
-		signature.addHash(w.facts[n].hash)
-		row, key = append(row, n), key[len(pair):]
+		facts := w.facts[*guess]
+		signature.addHash(facts.hash)
+		row, key, guess = append(row, *guess), key[len(pair):], &w.follows[facts.nameHash]
 	}
 	w.rows = lists[uint32]{append(doubled(w.rows.starts, 1), uint32(len(row))), row}
 	return signature
@@ -113,7 +110,8 @@ func (w *keyWriter) number(pair string) uint32 {
 	if *slot == 0 {
 		w.pairs.items = append(doubled(w.pairs.items, len(pair)), pair...)
 		w.pairs.starts = append(doubled(w.pairs.starts, 1), uint32(len(w.pairs.items)))
-		w.facts = append(doubled(w.facts, 1), pairFacts{hash: hash})
+		name, _ := cutString(pair)
+		w.facts = append(doubled(w.facts, 1), pairFacts{hash, uint8(hashPair(name))})
 		*slot = uint32(len(w.facts))
 	}
 	return *slot - 1
