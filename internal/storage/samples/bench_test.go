@@ -52,7 +52,7 @@ func newBenchShard(b *testing.B) *benchShard {
 	}
 	rand.New(rand.NewPCG(1, 1)).Shuffle(len(s.ids), func(i, j int) { s.ids[i], s.ids[j] = s.ids[j], s.ids[i] })
 	checkpoint(b, s.DB, 0)
-	s.writer.head.fill = cutFill // not drawn at random, so that runs compare
+	s.writer.head.fill = leastCapacity // not drawn at random, so that runs compare
 	return s
 }
 
@@ -155,7 +155,7 @@ func BenchmarkLookup(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	s := newBenchShard(b)
 	s.run(b, hourMillis)
-	for s.writer.head.samples/len(s.ids) != cutFill/2 {
+	for s.writer.head.samples/len(s.ids) != s.writer.head.capacity/2 {
 		s.run(b, dataset.Interval)
 	}
 	v := s.View()
@@ -266,7 +266,7 @@ func BenchmarkPinned(b *testing.B) {
 // newHalfFullShard has an hour of samples, and a head that is half way to its cut.
 func newHalfFullShard(b *testing.B) *benchShard {
 	s := newBenchShard(b)
-	for s.run(b, hourMillis); s.writer.head.samples/len(s.ids) != cutFill/2; {
+	for s.run(b, hourMillis); s.writer.head.samples/len(s.ids) != s.writer.head.capacity/2; {
 		s.run(b, dataset.Interval)
 	}
 	return s

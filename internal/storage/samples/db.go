@@ -9,7 +9,7 @@
 // A DB has no log of its own. Its caller keeps one, and replays it from the
 // Checkpoint that Open finds. A view can be pinned at a recent entry of that log (undo.go).
 //
-// One goroutine at a time, the writer, calls BeginEntry, LookupFrom, Create, Append, Check, Prefetch, RecentTimes,
+// One goroutine at a time, the writer, calls BeginEntry, LookupFrom, Create, Append, AppendRow, Check, Prefetch, RecentTimes,
 // Expire, Forget, Erase, Deleted, Reopen, Due, Cut, Clear, Inherit, Reload and Restore. Everything else is safe from any
 // goroutine, and readers never wait for the disk's writes.
 //
@@ -158,7 +158,7 @@ func (db *DB) install(loaded *layout, applied uint64) {
 	db.former.dropAll()
 	loaded.undo = newUndoList(applied, &db.options)
 	db.writer = writer{undo: loaded.undo, spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
-	db.startHead(newHead(ID(loaded.spans.next.Load())))
+	db.startHead(newHead(ID(loaded.spans.next.Load()), leastCapacity))
 	db.pending.Store(nil)
 	db.publish(func(l *layout) {
 		*l = *loaded

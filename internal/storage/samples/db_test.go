@@ -142,7 +142,7 @@ func TestAReaderSeesNoHoleWhileASlotOverflows(t *testing.T) {
 		})
 	}
 	for id := range ID(series) {
-		for n := 1; n <= slotSamples; n++ {
+		for n := 1; n <= leastCapacity; n++ {
 			_, err := db.Append(id, start+int64(n)*interval, float64(n))
 			assert.NoError(t, err)
 		}
@@ -225,15 +225,15 @@ func TestShortBlocksAreMergedSoonerButNotForATrickle(t *testing.T) {
 		return db.Stats().Blocks
 	}
 	for range 7 {
-		require.Equal(t, 1, flush(series, slotSamples), "after %d scrapes", n)
+		require.Equal(t, 1, flush(series, leastCapacity), "after %d scrapes", n)
 	}
 	require.Equal(t, 2, flush(1, 1), "one sample is no reason to rewrite every series")
-	require.Equal(t, 2, flush(series, slotSamples), "the first block is no longer short")
+	require.Equal(t, 2, flush(series, leastCapacity), "the first block is no longer short")
 }
 
 func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
-	const series, scrapes = minCutNewSeries, 20 * cutFill
+	const series, scrapes = minCutNewSeries, 20 * mostCapacity
 	for n := range scrapes {
 		if n == 0 {
 			scrape(t, db, 0, series, n)

@@ -96,9 +96,17 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 
 // addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.
 func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) error {
+	const columnsAhead = lookAhead / 2
+	for _, s := range slots[:min(len(ids), columnsAhead)] {
+		h.prefetchColumns(s)
+	}
+	var f slotFloats
 	for i, first := range slots[:len(ids)] {
 		if i+lookAhead < len(slots) {
 			slots[i+lookAhead].prefetch()
+		}
+		if i+columnsAhead < len(ids) {
+			h.prefetchColumns(slots[i+columnsAhead])
 		}
 		switch {
 		case first == nil:
@@ -108,7 +116,8 @@ func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) er
 			}
 		default:
 			for s := range h.chain(first) {
-				s.addEnds(i, e)
+				f.readFrom(h, s)
+				f.addEnds(i, e, r)
 			}
 		}
 	}

@@ -188,7 +188,7 @@ func TestABatchIsLocatedWhereEachSeriesIs(t *testing.T) {
 		if round > 0 {
 			checkpoint(t, db, int(round))
 		}
-		for range 2 * slabSlots {
+		for range 2 * smallSlabBytes / slotSize {
 			m := rng.IntN(len(metrics))
 			id, err := db.Create(AppendKey(nil, labels.FromStrings("__name__", fmt.Sprint("m", m), "n", fmt.Sprint(len(all)))))
 			require.NoError(t, err)

@@ -15,12 +15,14 @@ import (
 )
 
 const (
-	// chainSlots is how many slots a series may have. It needs two if they are wide, or
-	// if it is scraped more often than most.
-	chainSlots = 4
+	// A head's slots have room for as many samples as columnBytes, for the average series, will hold. That is a frame
+	// of a chunk at most. A flush costs mostly by its series, and a read of the last minutes often needs no block.
+	leastCapacity, mostCapacity = 18, 64
+	columnBytes                 = 144
+	// usualSeriesBytes is about what a series takes in slots and columns.
+	usualSeriesBytes = 128
 
-	// A head is cut when a good part of its series have this many samples,
-	cutFill = slotSamples
+	// A head is cut when a good part of its series have filled a slot, or would have but for failed scrapes,
 	// but not while it is so small that the files would cost more than the memory,
 	minCutSamples = 1 << 16
 	// and also when it has put this much on the heap, or twice what its slots take,
@@ -58,10 +60,14 @@ type head struct {
 	limit              func() int64 // Options.HeadBytes; may be nil
 	stock              *stock       // for its successor; may be nil
 	encoder            native.Singles
-	reserved           uint32 // slots given out
-	used               int    // series written to
-	fill               uint32 // samples at which a series counts as filled
-	filled             int
+	reserved           uint32               // slots given out
+	used               int                  // series written to
+	capacity           int                  // of a slot, in samples
+	fill               int                  // samples at which a slot counts as filled
+	reached            [countMask + 1]int32 // how many slots have come to each count of samples
+	columns            [widths]int          // that have been made
+	madeTimes          [127]column          // the last column of times that was made for a sample, by its time
+	scratch            [mostCapacity]int64
 	samples            int
 	spillBytes         int
 	keyBytes           int64 // of recent
@@ -70,6 +76,7 @@ type head struct {
 
 type headPage struct {
 	slots [pageIDs]uint32 // the number + 1 of a series' first slot, or 0
+	tips  *[pageIDs]tip   // valid for the series that have been written to; only the writer uses this
 }
 
 // A spill has what did not fit in a series' slots.
@@ -81,8 +88,8 @@ type spill struct {
 
 // newHead starts with a random fill, so that shards which start together are
 // not cut together.
-func newHead(next ID) *head {
-	h := &head{began: time.Now(), recent: index.NewRecent(next), spills: map[ID]*spill{}, fill: 2 + rand.Uint32N(cutFill-1)}
+func newHead(next ID, capacity int) *head {
+	h := &head{began: time.Now(), recent: index.NewRecent(next), spills: map[ID]*spill{}, capacity: capacity, fill: 2 + rand.IntN(capacity-1)}
 	h.slabs.Store(new(slabs))
 	h.minT.Store(math.MaxInt64)
 	h.maxT.Store(math.MinInt64)
@@ -93,17 +100,17 @@ func newHead(next ID) *head {
 // whatever the order in which their samples arrive, so that the scan of a metric walks through memory
 // in order.
 func (h *head) successor(next ID, segments []*index.Segment) *head {
-	s := newHead(next)
+	s := newHead(next, h.nextCapacity())
 	s.recent.After(h.recent)
 	if h.slotsFilled() {
-		s.fill = cutFill
+		s.fill = s.capacity
 	}
 	s.order = make([]ID, 0, h.used)
 	for id := range h.byMetric(segments) {
 		s.order = append(s.order, id)
 		page := s.table.page(id)
 		if page == nil {
-			page = new(headPage)
+			page = &headPage{tips: h.table.page(id).tips}
 			s.table.set(id, page)
 		}
 		s.reserved++
@@ -112,7 +119,32 @@ func (h *head) successor(next ID, segments []*index.Segment) *head {
 	return s
 }
 
-func (h *head) slotsFilled() bool { return h.samples >= minCutSamples && 4*h.filled > h.used }
+// nextCapacity returns the greatest capacity with which series like h's would keep to columnBytes, and well within h's limit.
+func (h *head) nextCapacity() int {
+	const step = 16
+	seen := min(int(h.reached[2]), h.used) // Nothing is known of a series with one sample.
+	if seen == 0 {
+		return h.capacity
+	}
+	allowed := int64(columnBytes)
+	if limit := h.limit(); limit > 0 {
+		allowed = min(allowed, limit*3/4/int64(h.used)-int64(slotSize))
+	}
+	for capacity := mostCapacity; capacity > leastCapacity; capacity -= step {
+		slots := 0
+		for w, count := range h.columns {
+			slots += count * width(w).slotsFor(capacity)
+		}
+		if int64(slots*slotSize) <= allowed*int64(seen) {
+			return capacity
+		}
+	}
+	return leastCapacity
+}
+
+func (h *head) slotsFilled() bool {
+	return h.samples >= minCutSamples && (4*int(h.reached[h.fill]) > h.used || h.samples >= h.fill*h.used)
+}
 
 // full reports whether the samples, or the new series, take limit bytes, or the head is flooded. 0 is no limit.
 func (h *head) full(limit int64) bool {
@@ -123,13 +155,13 @@ func (h *head) full(limit int64) bool {
 // head needs room meanwhile, or the shard's writes would stand still for the whole flush (journal 335).
 func (h *head) flooded(limit int64) bool {
 	added := h.recent.Len()
-	return limit > 0 && added >= minCutNewSeries && h.keyBytes+int64(added*slotSize) >= limit/2
+	return limit > 0 && added >= minCutNewSeries && h.keyBytes+int64(added*usualSeriesBytes) >= limit/2
 }
 
 // due reports whether the head of a shard with that many series should be cut.
 func (h *head) due(series int) bool {
 	return h.slotsFilled() ||
-		h.spillBytes >= max(minCutSpillBytes, 2*h.used*slotSize) ||
+		h.spillBytes >= max(minCutSpillBytes, 2*h.used*usualSeriesBytes) ||
 		h.crowded(series)
 }
 
@@ -216,7 +248,7 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	p := h.table.page(id)
 	if h.written.around(id) == 0 {
 		// The first write to a page since the cut copies its spans too. It also pays for its part of h.order.
-		if err := makeRoom(int(unsafe.Sizeof(*p) + pageIDs*unsafe.Sizeof(id) + unsafe.Sizeof(pageTimes{}))); err != nil {
+		if err := makeRoom(int(unsafe.Sizeof(*p) + unsafe.Sizeof(*p.tips) + pageIDs*unsafe.Sizeof(id) + unsafe.Sizeof(pageTimes{}))); err != nil {
 			return nil, err
 		}
 	}
@@ -224,60 +256,34 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 		p = new(headPage)
 		h.table.set(id, p)
 	}
+	if p.tips == nil {
+		p.tips = new([pageIDs]tip)
+	}
 	if p.slots[id%pageIDs] == 0 {
 		h.reserved++
 		p.slots[id%pageIDs] = h.reserved
 	}
-	s, err := h.allocate(p.slots[id%pageIDs], makeRoom)
-	if err == nil {
-		h.written.add(id)
-		h.used++
+	n := p.slots[id%pageIDs] - 1
+	if err := h.allocate(n, 1, makeRoom); err != nil {
+		return nil, err
 	}
-	return s, err
+	p.tips[id%pageIDs] = tip{slot: n}
+	h.written.add(id)
+	h.used++
+	return h.numbered(n + 1), nil
 }
 
-// allocate maps the slot with a number + 1 that has been given out.
-func (h *head) allocate(n uint32, makeRoom func(bytes int) error) (*slot, error) {
-	if slabs := h.slabs.Load(); !slabs.has(n - 1) {
-		grown, err := slabs.with(n-1, len(h.order), h.limit, makeRoom)
+// allocate maps so many slots of one slab, from number n on.
+func (h *head) allocate(n uint32, slots int, makeRoom func(bytes int) error) error {
+	if slabs := h.slabs.Load(); !slabs.has(n) {
+		grown, err := slabs.with(n, len(h.order), h.limit, makeRoom)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		h.slabs.Store(grown)
 	}
-	h.bytes.Add(int64(slotSize))
-	return h.numbered(n), nil
-}
-
-// addToChain stores a float at the end of a series' slots, and reports whether it could.
-func (h *head) addToChain(s *slot, t int64, v float64, makeRoom func(bytes int) error) (bool, error) {
-	slots, samples := 1, s.load().len()
-	for ; s.next.Load() != 0; slots++ {
-		s = h.numbered(s.next.Load())
-		samples += s.load().len()
-	}
-	if !s.precedes(t) {
-		return false, nil
-	}
-	if !s.add(t, v) {
-		if slots == chainSlots {
-			return false, nil
-		}
-		next, err := h.allocate(h.reserved+1, makeRoom)
-		if err != nil {
-			return false, err
-		}
-		if s.load().len() < slotSamples { // it was not for want of room, and may happen again
-			next.state.Store(uint32(isWide))
-		}
-		next.add(t, v)
-		h.reserved++
-		s.next.Store(h.reserved)
-	}
-	if h.samples++; samples+1 == int(h.fill) {
-		h.filled++
-	}
-	return true, nil
+	h.bytes.Add(int64(slots * slotSize))
+	return nil
 }
 
 // add stores a sample at a time for which the series has none.
@@ -295,8 +301,12 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 		h.maxT.Store(t)
 	}
 	if v.histogram == nil {
-		if added, err := h.addToChain(s, t, v.float, makeRoom); added || err != nil {
+		switch added, err := h.addToChain(s, &h.table.page(id).tips[id%pageIDs], t, v.float, makeRoom); {
+		case err != nil:
 			return err
+		case added:
+			h.samples++
+			return nil
 		}
 	}
 	size := 32 // with the slack of growing slices
@@ -351,14 +361,22 @@ func (h *head) read(id ID, r *Reader) error {
 		defer h.mu.RUnlock()
 	}
 	start := len(r.T)
-	for s := range h.chain(s) {
-		r.T, r.V = s.decode(r.MinT, r.MaxT, r.T, r.V)
-	}
+	r.T, r.V = h.decode(s, r.MinT, r.MaxT, r.T, r.V)
 	r.noteRun(start)
 	if spilled {
 		return h.spills[id].read(r)
 	}
 	return nil
+}
+
+// decode appends the samples in [mint, maxt] of a slot and of those that continue it.
+func (h *head) decode(first *slot, mint, maxt int64, ts []int64, vs []float64) ([]int64, []float64) {
+	var f slotFloats
+	for s := range h.chain(first) {
+		f.readFrom(h, s)
+		ts, vs = f.decode(mint, maxt, ts, vs)
+	}
+	return ts, vs
 }
 
 func (sp *spill) read(r *Reader) error {

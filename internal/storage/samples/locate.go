@@ -33,6 +33,9 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 			b.prefetchSole(s)
 		}
 	}
+	for i, s := range r.slots {
+		r.slotHeads[i/len(ids)].prefetchColumns(s)
+	}
 	r.prefetchRecords(ids)
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 }

@@ -189,7 +189,7 @@ func TestAPinLastsForAsLongAsItIsAskedFor(t *testing.T) {
 				index++
 				db.BeginEntry(index)
 				for i := range series {
-					put(t, db, i, start+int64(index), false)
+					put(t, db, i, start+int64(index)+int64(i%2), false) // so that no two share a record
 				}
 			}
 		}
@@ -232,7 +232,7 @@ func TestAFullUndoListFailsOnlyTheReadsThatNeedWhatItDropped(t *testing.T) {
 	for n := range int64(scrapes) {
 		db.BeginEntry(uint64(3 + n))
 		for i := range series {
-			put(t, db, i, start+1+n, false)
+			put(t, db, i, start+1+n-int64(i%2), false) // so that no two share a record
 		}
 	}
 	require.InDelta(t, headBytes/mostUndoShare, db.writer.undo.reserved, headBytes/10)

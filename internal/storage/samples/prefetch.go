@@ -1,6 +1,12 @@
 package samples
 
-import "unsafe"
+import (
+	"math"
+	"unsafe"
+)
+
+// tipsInLine is how many tips, or spans, share a cache line.
+const tipsInLine = 4
 
 // Prefetch changes nothing, but makes the coming Appends to these series
 // cheaper. An Append mostly waits for memory, and its atomic stores keep the
@@ -33,12 +39,11 @@ func (db *DB) Prefetch(ids []ID) {
 	}
 	lines := w.lines[:0]
 	for _, r := range runs {
-		first, last := ids[r.from]%pageIDs, ids[r.to-1]%pageIDs
 		if r.spans != nil {
 			lines = append(lines, addressOf(&r.spans.alive), addressOf(&r.spans.times))
 		}
 		if r.head != nil {
-			lines = append(lines, addressOf(w.head.written.word(ids[r.from])), addressOf(&r.head.slots[first]), addressOf(&r.head.slots[last]))
+			lines = append(lines, addressOf(w.head.written.word(ids[r.from])), addressOf(&r.head.tips))
 		}
 		if r.undo != nil {
 			lines = append(lines, addressOf(&r.undo.newest))
@@ -46,23 +51,39 @@ func (db *DB) Prefetch(ids []ID) {
 	}
 	prefetchLines(lines)
 	lines = lines[:0]
-	slabs := w.head.slabs.Load()
 	for _, r := range runs {
-		if r.spans == nil || r.head == nil {
+		if r.spans == nil || r.head == nil || r.head.tips == nil || r.undo == nil {
 			continue
 		}
-		times := r.spans.times.Load()
+		times, fetched := r.spans.times.Load(), ID(math.MaxUint32)
 		for _, id := range ids[r.from:r.to] {
-			if times != nil {
-				lines = append(lines, addressOf(&times[id%pageIDs]))
+			if at := id % pageIDs; at/tipsInLine != fetched && times != nil {
+				lines, fetched = append(lines, addressOf(&r.head.tips[at]), addressOf(&times[at]), addressOf(&r.undo.of[at])), at/tipsInLine
 			}
-			if r.undo != nil {
-				lines = append(lines, addressOf(&r.undo.of[id%pageIDs]))
+		}
+	}
+	prefetchLines(lines)
+	lines = lines[:0]
+	slabs, slots := w.head.slabs.Load(), make([]*slot, 0, 256)
+	for _, r := range runs {
+		if r.head == nil {
+			continue
+		}
+		written := w.head.written.around(ids[r.from])
+		for _, id := range ids[r.from:r.to] {
+			if written&bit(id) != 0 {
+				slots = append(slots, slabs.slot(r.head.tips[id%pageIDs].slot))
+				lines = append(lines, addressOf(slots[len(slots)-1]))
+			} else if n := r.head.slots[id%pageIDs]; n != 0 && slabs.has(n-1) {
+				lines = append(lines, addressOf(slabs.slot(n-1)))
 			}
-			if n := r.head.slots[id%pageIDs]; n != 0 && slabs.has(n-1) {
-				slot := addressOf(slabs.slot(n - 1))
-				lines = append(lines, slot, slot+uintptr(slotSize)-1)
-			}
+		}
+	}
+	prefetchLines(lines)
+	lines = lines[:0]
+	for _, s := range slots {
+		if c := column(s.values.Load()); c != 0 {
+			lines = append(lines, uintptr(slabs.items(c).first)+uintptr(s.load().len()*c.width().bytes()))
 		}
 	}
 	prefetchLines(lines)

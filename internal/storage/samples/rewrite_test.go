@@ -107,7 +107,7 @@ func TestPacedJobsShareTheirQuarterOfACore(t *testing.T) {
 
 func TestACutWaitsAMomentForABurstOfNewSeries(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		h := newHead(0)
+		h := newHead(0, leastCapacity)
 		for range minCutNewSeries {
 			h.recent.Add(nil, Digest{})
 		}

@@ -9,14 +9,14 @@ import (
 )
 
 const (
-	// slabSlots is the most slots in the slab of a small head, which then has 512 KiB.
-	slabSlots = 4096
+	// smallSlabBytes is the most in a slab of a small head.
+	smallSlabBytes = 512 << 10
 	// A head that would fill so many huge pages has one for each slab. The samples of a scrape go to slots all over
 	// the head, and with small pages each would also wait for the processor to walk its page tables.
 	leastHugeSlabs = 4
 )
 
-// slabs is the memory of a head's slots, outside the Go heap. Slots are numbered from 0. A value never changes.
+// slabs is the memory of a head's slots and columns, outside the Go heap. Slots are numbered from 0. A value never changes.
 type slabs struct {
 	shift uint32   // each slab has 1<<shift slots; it is chosen with the first
 	list  [][]byte // nil where no slot has been written
@@ -32,12 +32,12 @@ func (s *slabs) slot(n uint32) *slot {
 	return (*slot)(unsafe.Pointer(&s.list[n>>shift][int(n&(1<<shift-1))*slotSize]))
 }
 
-// with returns s and the slab of slot n, in a head that expects so many slots. It calls makeRoom before it allocates.
+// with returns s and the slab of slot n, in a head that expects so many series. It calls makeRoom before it allocates.
 func (s *slabs) with(n uint32, expected int, headBytes func() int64, makeRoom func(bytes int) error) (*slabs, error) {
 	shift := s.shift
 	if len(s.list) == 0 {
-		most := slabSlots * slotSize
-		if expected*slotSize >= leastHugeSlabs*mapped.HugePage {
+		most := smallSlabBytes
+		if expected*usualSeriesBytes >= leastHugeSlabs*mapped.HugePage {
 			most = mapped.HugePage
 		}
 		size := max(stepWithin(headBytes, int64(most)), int64(os.Getpagesize()))

@@ -140,10 +140,10 @@ func (s *spans) addPage(base ID, alive uint64, times *pageTimes) *spanPage {
 func (s *spans) include(id ID, t int64) {
 	sp := s.table.page(id).writable(id)
 	if t < sp.first.Load() {
-		sp.first.Store(t)
+		releaseInt64(&sp.first, t)
 	}
 	if t > sp.last.Load() {
-		sp.last.Store(t)
+		releaseInt64(&sp.last, t)
 	}
 }
 

@@ -31,7 +31,7 @@ const (
 )
 
 // An undoRecord says that one log entry added all the samples that a series has from one time to another.
-// Records are numbered from 1, in the order in which they were written.
+// The series of a scrape share one, as far as their previous record is the same too. Records are numbered from 1, in the order in which they were written.
 type undoRecord struct {
 	from int64
 	span atomic.Uint32 // in ms; it grows while the entry adds more samples to the series
@@ -84,9 +84,12 @@ type undoList struct {
 	entry      undoEntry   // that is being applied; its index is 0 until BeginEntry is called
 	listed     bool        // it is among entries
 	open       *undoRecord // the entry's last record, or nil if it has none
-	openID     ID
-	openEnd    int64 // that series has no sample between the record's end and this time
-	emptied    int   // how many of the first pages have lost their records
+	openNumber uint64
+	openBefore uint64 // the number of the record that it leads to
+	openID     ID     // its series, if it has only one
+	openEnd    int64  // that series has no sample between the record's end and this time; the least time if it has several
+	dropped    uint64 // the records up to this number are gone, with their pages
+	emptied    int    // how many of the first pages have lost their records
 	reserved   int64
 	turnsBytes int64 // of entries, and part of reserved
 
@@ -131,9 +134,46 @@ func (u *undoList) note(id ID, t, first, last int64) {
 	// A sender that is catching up, or a backfill, brings many samples of a series in a row. They share a record.
 	if r := u.open; r != nil && id == u.openID && r.from+int64(r.span.Load()) < t && t < u.openEnd && uint64(t-r.from) <= math.MaxUint32 {
 		u.cover(u.pages.Load().of(u.count.Load()), t)
-		r.span.Store(uint32(t - r.from))
+		releaseUint32(&r.span, uint32(t-r.from))
 		return
 	}
+	series := u.series.page(id)
+	if series == nil {
+		series = new(newestRecords)
+		u.charge(undoSeriesBytes)
+		u.series.set(id, series)
+	}
+	previous := u.previous(series, id)
+	if u.shares(t, previous) {
+		u.join(series, id)
+		return
+	}
+	u.addRecord(t, previous)
+	u.join(series, id)
+	switch u.openID = id; {
+	case t > last:
+		u.openEnd = math.MaxInt64
+	case t < first:
+		u.openEnd = first
+	default:
+		u.openEnd = t
+	}
+}
+
+// previous returns the record that a series' next one must lead to. Those that are gone all count as the last of them, so
+// that more series can share a record. That fails only readers whose pins the list has already ceased to keep.
+func (u *undoList) previous(series *newestRecords, id ID) uint64 {
+	return max(series.of[id%pageIDs].Load(), u.dropped)
+}
+
+// shares reports whether the open record would do for another series.
+func (u *undoList) shares(t int64, previous uint64) bool {
+	r := u.open
+	return r != nil && r.from == t && previous == u.openBefore && r.span.Load() == 0
+}
+
+// addRecord opens a record that no series has yet.
+func (u *undoList) addRecord(t int64, previous uint64) {
 	if u.open == nil {
 		u.list()
 	}
@@ -143,29 +183,18 @@ func (u *undoList) note(id ID, t, first, last int64) {
 		page = u.addPage()
 	}
 	u.cover(page, t)
-
-	series := u.series.page(id)
-	if series == nil {
-		series = new(newestRecords)
-		u.charge(undoSeriesBytes)
-		u.series.set(id, series)
-	}
-	u.open, u.openID = &page.records.Load()[n%undoPageRecords], id
+	u.open, u.openNumber, u.openBefore = &page.records.Load()[n%undoPageRecords], n, previous
 	u.open.from = t
-	if previous := series.of[id%pageIDs].Load(); previous != 0 && n-previous <= math.MaxUint32 {
+	if previous != 0 && n-previous <= math.MaxUint32 {
 		u.open.back = uint32(n - previous)
 	}
-	switch {
-	case t > last:
-		u.openEnd = math.MaxInt64
-	case t < first:
-		u.openEnd = first
-	default:
-		u.openEnd = t
-	}
-	u.count.Store(n)
-	series.newest = n
-	series.of[id%pageIDs].Store(n)
+	releaseUint64(&u.count, n)
+}
+
+// join makes the open record a series' newest. The record can then no longer grow.
+func (u *undoList) join(series *newestRecords, id ID) {
+	u.openEnd, series.newest = math.MinInt64, u.openNumber
+	releaseUint64(&series.of[id%pageIDs], u.openNumber)
 }
 
 // list adds the current entry to entries, before any reader can see what it does.
@@ -243,7 +272,7 @@ func (u *undoList) trim(before time.Time) {
 			page.records.Store(nil)
 		}
 		u.charge(-int64(n)*undoPageBytes - int64(max(n-u.emptied, 0))*undoRecordsBytes)
-		u.emptied = max(u.emptied-n, 0)
+		u.emptied, u.dropped = max(u.emptied-n, 0), (old.first+uint64(n))*undoPageRecords-1
 	}
 	if u.entry.began.Sub(u.sweptAt) > time.Minute {
 		u.sweep(unneeded)

@@ -174,8 +174,10 @@ func (h *head) estimate(v *Volume, id ID, mint, maxt int64) {
 	if s == nil || !h.overlaps(mint, maxt) {
 		return
 	}
+	var f slotFloats
 	for s := range h.chain(s) {
-		lo, hi, _, _ := s.clip(s.load(), mint, maxt)
+		f.readFrom(h, s)
+		lo, hi, _, _ := f.clip(mint, maxt)
 		v.Samples += float64(hi - lo + 1)
 	}
 	if s.spilled() {

@@ -165,11 +165,7 @@ func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outc
 // RecentTimes returns the times of a series' last n floats up to t, in order, as far as they arrived since the last cut.
 func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
 	h := db.writer.head
-	var times []int64
-	var values []float64
-	for s := range h.chain(h.slot(id)) {
-		times, values = s.decode(math.MinInt64, t, times, values)
-	}
+	times, _ := h.decode(h.slot(id), math.MinInt64, t, nil, nil)
 	if sp := h.spills[id]; sp != nil {
 		enough := len(times) + n
 		for at := range sp.floats.backFrom(t) {

@@ -48,7 +48,7 @@ type entryWriter struct {
 	barred    []pairs.Source      // the senders whose pulses are refused
 	refused   map[samples.ID]bool // see noteRefused
 	electing  elections.Entry
-	sampleSum uint64 // see hashSample
+	sampleSum uint64 // see hashSamples
 
 	outcome
 }
@@ -74,11 +74,16 @@ func (a *entryWriter) run(encoded []byte) error {
 	reader := write.NewRecordReader(encoded)
 	defer reader.Release()
 	defer a.closeNames()
+	var rows rows
 	number, lastT := 0, int64(0)
 	for records := reader.Next(); len(records) > 0; records = reader.Next() {
 		reader.Digest(records)
 		a.prefetch(records)
-		for i := range records {
+		rows.find(records)
+		for i := 0; i < len(records); i++ {
+			if i += a.storeRow(&rows, records, i); i == len(records) {
+				break
+			}
 			switch r := &records[i]; {
 			case r.Labels != nil:
 				a.key, a.digest = r.Labels, *r.Digest
@@ -90,9 +95,9 @@ func (a *entryWriter) run(encoded []byte) error {
 			if err != nil {
 				return err
 			}
-			a.hashSample(&records[i])
+			a.hashSamples(records[i : i+1])
 			if reason != write.Accepted {
-				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number, Reason: reason})
+				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number + i, Reason: reason})
 				a.noteRefused()
 			}
 			switch reason {
@@ -101,8 +106,8 @@ func (a *entryWriter) run(encoded []byte) error {
 			case write.TakeoverWaits, write.NoMemory:
 				a.waiting++
 			}
-			number, lastT = number+1, records[i].T
 		}
+		number, lastT = number+len(records), records[len(records)-1].T
 	}
 	a.takeovers = a.electing.Takeovers
 	if a.stored > 0 && a.key == nil && !a.Backfill {
@@ -127,6 +132,7 @@ func (a *entryWriter) prefetch(records []write.Record) {
 	}
 }
 
+// admit decides on one record. A case that is added here must be added to admitsAny.
 func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	switch {
 	case a.birth.verdict != write.Accepted && !a.resolve(): // first, since only the series' own shard knows a resend
@@ -178,15 +184,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	}
 	switch result {
 	case samples.Stored:
-		a.stored++
-		if r.T+ha.Lookback >= a.seal.through {
-			a.ruling.Ungrouped.Note(a.id, r.T, r.Sender != 0)
-		}
-		if lateness := feed.LatenessOf(r.T, a.stamp); lateness > 0 && !a.Backfill {
-			a.changes.noteLate(r.T, lateness, a.id)
-		} else {
-			a.changes.note(r.T, a.Backfill)
-		}
+		a.noteStored([]samples.ID{a.id}, r.T, r.Sender != 0)
 	case samples.Duplicate:
 		a.duplicates++
 		if a.Backfill { // it must show at once, even if a remote write has only just brought it
@@ -200,6 +198,19 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 		a.receipt.Again = true
 	}
 	return write.Accepted, nil
+}
+
+// noteStored follows every sample that is stored. It takes some series that have each got one at the same time.
+func (a *entryWriter) noteStored(ids []samples.ID, t int64, fromGroup bool) {
+	a.stored += len(ids)
+	if t+ha.Lookback >= a.seal.through {
+		a.ruling.Ungrouped.Note(ids, t, fromGroup)
+	}
+	if lateness := feed.LatenessOf(t, a.stamp); lateness > 0 && !a.Backfill {
+		a.changes.noteLate(t, lateness, ids...)
+	} else {
+		a.changes.note(t, a.Backfill)
+	}
 }
 
 // nameLate gives the entry's late changes the labels that their series share.

@@ -73,13 +73,18 @@ func (a *entryWriter) checkAgreement() {
 	a.setHash(applyHash{a.index, sum})
 }
 
-// hashSample adds a sample as the replica has read it. The refusals say whether it was stored.
-func (a *entryWriter) hashSample(r *write.Record) {
-	value := math.Float64bits(r.F)
-	if r.Histogram != nil {
-		value = xxhash.Sum64(r.Histogram)
+// hashSamples adds some samples as the replica has read them. The refusals say whether they were stored.
+func (a *entryWriter) hashSamples(records []write.Record) {
+	sum := a.sampleSum
+	for i := range records {
+		r := &records[i]
+		value := math.Float64bits(r.F)
+		if r.Histogram != nil {
+			value = xxhash.Sum64(r.Histogram)
+		}
+		sum = combine(sum, combine(combine(r.ID, uint64(r.T)), value))
 	}
-	a.sampleSum = combine(a.sampleSum, combine(combine(uint64(r.ID), uint64(r.T)), value))
+	a.sampleSum = sum
 }
 
 // sumOfRulings covers what decides, beside the verdicts, which samples of HA senders are stored.

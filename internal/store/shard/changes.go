@@ -69,14 +69,14 @@ func (l *changeLog) latestCovers(t int64, lateness uint8, backfill bool) bool {
 }
 
 // noteLate is note for a remote write that is not on time.
-func (l *changeLog) noteLate(t int64, lateness uint8, series samples.ID) {
+func (l *changeLog) noteLate(t int64, lateness uint8, series ...samples.ID) {
 	if !l.latestCovers(t, lateness, false) {
 		l.add(Change{MinT: t, MaxT: t, Lateness: lateness})
 	}
 	for len(l.late) <= l.latest {
 		l.late = append(l.late, nil)
 	}
-	l.late[l.latest] = append(l.late[l.latest], series)
+	l.late[l.latest] = append(l.late[l.latest], series...)
 }
 
 // nameLate sets the labels that the series of each late change share. Until then it has none, and so stands for any series.

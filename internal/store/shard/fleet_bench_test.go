@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -21,39 +19,60 @@ type scrapedSeries struct {
 	dataset.Series
 	key    []byte
 	digest samples.Digest
+	ts     []int64 // the coming samples
+	vs     []float64
 }
 
-// fleetBatches returns a scrape of a third of the medium fleet, which is a shard of the largest cluster's size.
-// As in that cluster, a batch has a few series of each of many targets.
-func fleetBatches(b *testing.B, end int64) [][]scrapedSeries {
-	const ofTarget, ofBatch = 15, 840
-	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: end, History: time.Hour.Milliseconds()})
+// A sending is how the series of a shard of the largest cluster's size come to it.
+type sending struct {
+	name          string
+	targets, each int // series of a target
+	queues        int // over which a sender spreads its series, as Prometheus does
+	lateness      time.Duration
+}
+
+// targetsOf returns the series of each target.
+func (s sending) targetsOf(b *testing.B, end int64) (targets [][]*scrapedSeries) {
+	fleet, err := dataset.New(dataset.Spec{Size: "full", Seed: 1, End: end, History: time.Hour.Milliseconds()})
 	require.NoError(b, err)
-	byRegion := map[string][]scrapedSeries{}
-	for s := range fleet.Select(end, end) {
-		if ls := s.Labels(); !s.Native() && topology.ShardOf(ls, 3) == 0 {
-			key, region := samples.AppendKey(nil, ls), ls.Get("region")
-			byRegion[region] = append(byRegion[region], scrapedSeries{s, key, samples.DigestOf(key)})
+	for _, drawn := range fleet.Draw(s.targets, s.each) {
+		var target []*scrapedSeries
+		for _, one := range drawn {
+			key := samples.AppendKey(nil, one.Labels())
+			target = append(target, &scrapedSeries{Series: one, key: key, digest: samples.DigestOf(key)})
+		}
+		targets = append(targets, target)
+	}
+	return targets
+}
+
+// batchesOf returns a scrape of all targets, in an order that has nothing to do with their ids.
+func batchesOf(targets [][]*scrapedSeries, queues int) (batches [][]*scrapedSeries) {
+	const ofBatch = 840
+	rand.Shuffle(len(targets), func(i, j int) { targets[i], targets[j] = targets[j], targets[i] })
+	waiting := make([][]*scrapedSeries, queues)
+	for _, s := range slices.Concat(targets...) {
+		queue := &waiting[int(s.digest[0])%queues]
+		if *queue = append(*queue, s); len(*queue) == ofBatch {
+			batches, *queue = append(batches, *queue), nil
 		}
 	}
-	var batches [][]scrapedSeries
-	for _, series := range byRegion {
-		runs := slices.Collect(slices.Chunk(series, ofTarget))
-		rand.Shuffle(len(runs), func(i, j int) { runs[i], runs[j] = runs[j], runs[i] })
-		batches = slices.AppendSeq(batches, slices.Chunk(slices.Concat(runs...), ofBatch))
-	}
-	return batches
+	return append(batches, slices.DeleteFunc(waiting, func(queue []*scrapedSeries) bool { return queue == nil })...)
 }
 
-// BenchmarkFleet times a leader's work for a new series, and then for a sample that is timely or 20 minutes late.
-// One iteration is the 18 scrapes from one flush to the next.
+// BenchmarkFleet times a leader's work for a new series, and then for a sample. One iteration is 64 scrapes.
 func BenchmarkFleet(b *testing.B) {
-	batches, series := fleetBatches(b, epoch), 0
-	for _, batch := range batches {
-		series += len(batch)
-	}
-	for _, lateness := range []time.Duration{0, 20 * time.Minute} {
-		b.Run(fmt.Sprint("late=", lateness), func(b *testing.B) {
+	const scrapes = 64
+	for _, sending := range []sending{
+		{"hashed", 22_000, 15, 1, 0},
+		{"late", 22_000, 15, 1, 20 * time.Minute},
+		{"whole_targets", 55, 6000, 1, 0},
+		{"hashed_from_queues", 22_000, 15, 16, 0},
+		{"whole_targets_from_queues", 55, 6000, 16, 0},
+	} {
+		b.Run(sending.name, func(b *testing.B) {
+			targets := sending.targetsOf(b, epoch)
+			batches, series := batchesOf(targets, 1), len(slices.Concat(targets...))
 			s := settings.Defaults()
 			s.Version = 1
 			l := newLeader(b, s)
@@ -77,7 +96,7 @@ func BenchmarkFleet(b *testing.B) {
 				for _, batch := range batches {
 					var entry []byte
 					for byLabels := false; entry == nil; byLabels = true {
-						encoded := encodeScrape(batch, l.now-lateness.Milliseconds(), byLabels)
+						encoded := encodeScrape(batch, l.now-sending.lateness.Milliseconds(), byLabels)
 						timed(&preparing, func() { entry, _, err = l.prepare(encoded, write.Origin{After: l.now}) })
 						require.NoError(b, err)
 					}
@@ -94,12 +113,13 @@ func BenchmarkFleet(b *testing.B) {
 			}
 			scrape()
 			note("series", series)
+			batches = batchesOf(targets, sending.queues)
 			for b.Loop() {
-				for range 18 {
+				for range scrapes {
 					scrape()
 				}
 			}
-			note("sample", 18*series*b.N)
+			note("sample", scrapes*series*b.N)
 			for unit, figure := range figures {
 				b.ReportMetric(figure, unit)
 			}
@@ -107,16 +127,19 @@ func BenchmarkFleet(b *testing.B) {
 	}
 }
 
-func encodeScrape(batch []scrapedSeries, end int64, byLabels bool) []byte {
+func encodeScrape(batch []*scrapedSeries, end int64, byLabels bool) []byte {
 	var w write.RecordWriter
-	var ts []int64
-	var vs []float64
-	for i := range batch {
-		s := &batch[i]
-		record := write.Record{Digest: &s.digest, T: end}
-		if ts, vs = s.Append(ts[:0], vs[:0], end-dataset.Interval+1, end); len(ts) > 0 {
-			record.T, record.F = ts[0], vs[0]
+	for _, s := range batch {
+		for len(s.ts) > 0 && s.ts[0] <= end-dataset.Interval {
+			s.ts, s.vs = s.ts[1:], s.vs[1:]
 		}
+		if len(s.ts) == 0 {
+			s.ts, s.vs = s.Append(nil, nil, end-dataset.Interval+1, end+31*dataset.Interval)
+		}
+		if len(s.ts) == 0 || s.ts[0] > end {
+			continue
+		}
+		record := write.Record{Digest: &s.digest, T: s.ts[0], F: s.vs[0]}
 		if byLabels {
 			record.Labels = s.key
 		}

@@ -27,25 +27,37 @@ type idPage struct {
 	words  [pageWords]atomic.Uint64
 }
 
-// Note takes in a sample that has been stored.
-func (u *Ungrouped) Note(id samples.ID, t int64, fromGroup bool) {
-	page := u.pages[id/pageIDs]
-	if page == nil {
-		if fromGroup {
-			return
+// Note takes in the samples that some series have got at one time.
+func (u *Ungrouped) Note(ids []samples.ID, t int64, fromGroup bool) {
+	var page *idPage
+	for i, id := range ids {
+		if i == 0 || id/pageIDs != ids[i-1]/pageIDs {
+			page = u.pageFor(id, t, fromGroup)
 		}
+		if page == nil {
+			continue
+		}
+		word, bit := &page.words[id%pageIDs/64], uint64(1)<<(id%64)
+		if old := word.Load(); (old&bit != 0) == fromGroup {
+			word.Store(old ^ bit)
+		}
+	}
+}
+
+// pageFor returns nil if a sample from a group has no bit to clear.
+func (u *Ungrouped) pageFor(id samples.ID, t int64, fromGroup bool) *idPage {
+	page := u.pages[id/pageIDs]
+	if fromGroup {
+		return page
+	}
+	if page == nil {
 		page = &idPage{newest: t}
 		u.mu.Lock()
 		u.pages[id/pageIDs] = page
 		u.mu.Unlock()
 	}
-	word, bit := &page.words[id%pageIDs/64], uint64(1)<<(id%64)
-	if old := word.Load(); (old&bit != 0) == fromGroup {
-		word.Store(old ^ bit)
-	}
-	if !fromGroup {
-		page.newest = max(page.newest, t)
-	}
+	page.newest = max(page.newest, t)
+	return page
 }
 
 func (u *Ungrouped) has(id samples.ID) bool {
