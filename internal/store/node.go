@@ -187,7 +187,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 
 // logBytes returns the length of a log that holds as many samples as the heads can. A shorter
 // one would have them flushed half empty, and a flush costs by its series, not by its samples.
-func logBytes(headBytes int64) int64 { return min(max(headBytes/2, 64<<20), 256<<20) }
+func logBytes(headBytes int64) int64 { return min(max(headBytes*5/4, 64<<20), 1<<30) }
 
 // headShare divides the heads' memory among the replicas held now: a move can double their number.
 func (n *Node) headShare(id int) int64 {

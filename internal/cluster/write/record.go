@@ -150,6 +150,7 @@ type RecordReader struct {
 	sender  Sender
 	group   uint64
 	records [RecordsAtOnce]Record
+	rows    Rows
 
 	digests  [RecordsAtOnce]samples.Digest
 	digester samples.Digester

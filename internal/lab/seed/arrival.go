@@ -10,8 +10,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// flushPeriod is how often a busy shard flushes: when most series have 18 samples in its head.
-const flushPeriod = 18 * dataset.Interval
+// flushPeriod is how often a busy shard flushes: when most series have 64 samples in its head.
+const flushPeriod = 64 * dataset.Interval
 
 func (s Seeder) end() int64 { return slices.Max(s.Through[:]) }
 

@@ -22,8 +22,9 @@ const (
 	pattern = "%010d.wal"
 
 	// segmentRecords ends a segment of small records early, since the log's user
-	// keeps a Position in memory for each.
+	// keeps a Position in memory for each. A large segment may have that many for each recordsBytes.
 	segmentRecords = 16 << 10
+	recordsBytes   = 16 << 20
 )
 
 // ErrUnreadable is wrapped in the error of an Open that could not read a segment. It has changed nothing.
@@ -232,7 +233,7 @@ func (l *Log) Append(records [][]byte) ([]Position, error) {
 		}
 	}
 	s := l.newest()
-	if s == nil || s.size >= l.segmentBytes || s.records >= segmentRecords {
+	if s == nil || s.size >= l.segmentBytes || s.records >= segmentRecords*max(1, l.segmentBytes/recordsBytes) {
 		if err := l.roll(); err != nil {
 			return nil, err
 		}

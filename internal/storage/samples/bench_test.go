@@ -85,7 +85,7 @@ func (s *benchShard) run(b *testing.B, millis int64) {
 					s.BeginEntry(s.entries)
 				}
 				if i%batch == 0 {
-					s.Prefetch(ids[i:min(i+batch, len(ids))])
+					s.Prefetch(ids[i:min(i+batch, len(ids))], vs[i:])
 				}
 				if outcome, err := s.Append(id, ts[i], vs[i]); outcome != Stored {
 					b.Fatal(outcome, err)

@@ -18,7 +18,9 @@ const typicalQuietFlushes = 16
 // It runs compaction's own choices on blocks that have nothing but their sizes.
 func blockEnds(flushes []Flush) (ends []int64) {
 	var blocks []*block
-	for n, f := range flushes {
+	n := 0
+	for _, f := range flushes {
+		n += countsAs(f.Samples, f.Series)
 		for from := f.MinT; from <= f.MaxT; {
 			day := floorTo(from, dayMillis)
 			to := min(f.MaxT, day+dayMillis-1)

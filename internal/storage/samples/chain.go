@@ -3,6 +3,7 @@ package samples
 import (
 	"errors"
 	"math"
+	"unsafe"
 )
 
 // This file is how the writer adds a float to the end of a series' chain of slots.
@@ -88,28 +89,31 @@ func (h *head) place(slabs *slabs, s *slot, end *tip, t int64, v float64) slotSt
 	if n == 1 {
 		st |= slotState(span) << intervalShift
 	}
-	values, item := column(s.values.Load()), int64(v)-int64(end.value)
-	switch {
-	case values.width() == rawWidth:
-		item, st = int64(math.Float64bits(v)), st|markerFlag(v)
-	case values == 0:
-		if math.Float64bits(v) != math.Float64bits(end.value) {
-			return 0
-		}
-	case !isInteger(v) || !values.width().holds(item):
+	// Which way these tests go follows no pattern from one series to the next, so none is a branch.
+	values, bits, change := column(s.values.Load()), math.Float64bits(v), int64(v)-int64(end.value)
+	w := values.width()
+	ifRaw := -oneIf(w == rawWidth)
+	if ifRaw|oneIf(bits == math.Float64bits(end.value))|oneIf(w != noWidth)&oneIf(isInteger(v))&oneIf(w.holds(change)) == 0 {
 		return 0
 	}
 	late := int64(span) - int64(end.span) - st.interval()
 	if times := column(s.times.Load()); times == 0 && late != 0 || times != 0 && !slabs.items(times).agree(n, late) {
 		return 0
 	}
-	if values != 0 {
-		slabs.items(values).set(n, item)
+	// A column begins as zeros, so half of all samples need not touch theirs. Those add their 0 to the slot, which is at hand.
+	item := (bits&ifRaw | uint64(change)&^ifRaw) & w.mask()
+	ifAny := -uint32(oneIf(item != 0))
+	word, shift := items{unsafe.Pointer(slabs.slot(uint32(values>>widthBits)&ifAny | end.slot&^ifAny)), w}.word(n & int(ifAny))
+	*word |= item << shift
+	return (st | markerFlag(v) | hasDrop*slotState(oneIf(!(v >= end.value)))) + 1
+}
+
+// oneIf compiles to no branch.
+func oneIf(is bool) uint64 {
+	if is {
+		return 1
 	}
-	if !(v >= end.value) {
-		st |= hasDrop
-	}
-	return st + 1
+	return 0
 }
 
 // show lets readers see the sample that has just been placed.

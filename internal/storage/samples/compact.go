@@ -30,7 +30,7 @@ func (db *DB) maintain(ctx context.Context) {
 	var tabulated *Contents
 	var retry <-chan time.Time
 	var pause time.Duration
-	for part := rand.UintN(scrubParts); ; {
+	for firstPart, scrubbed := rand.Int64N(scrubParts), int64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -45,8 +45,9 @@ func (db *DB) maintain(ctx context.Context) {
 			if db.awaitEndOfBurst(ctx); ctx.Err() != nil {
 				return
 			}
-			db.scrub(part)
-			part = (part + 1) % scrubParts
+			for through := max(scrubbed+1, db.flushes.Load()); scrubbed < through; scrubbed++ {
+				db.scrub(uint((firstPart + scrubbed) % scrubParts))
+			}
 			retry, pause = nil, db.tryCompaction(ctx, pause)
 			if pause > 0 {
 				retry = time.After(pause)

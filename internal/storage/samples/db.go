@@ -80,7 +80,7 @@ type DB struct {
 	committing sync.Mutex // held while the folder and the layout change together
 	closed     bool       // set under both
 	durable    atomic.Pointer[manifest]
-	flushes    atomic.Int64
+	flushes    atomic.Int64          // a clock that stands still without writes: see countsAs
 	compactErr atomic.Pointer[error] // set while compactions keep failing
 
 	claiming               sync.Mutex // see claim

@@ -234,6 +234,7 @@ func TestShortBlocksAreMergedSoonerButNotForATrickle(t *testing.T) {
 func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 	db := openTest(t, t.TempDir(), Options{})
 	const series, scrapes = minCutNewSeries, 20 * mostCapacity
+	cuts := 0
 	for n := range scrapes {
 		if n == 0 {
 			scrape(t, db, 0, series, n)
@@ -244,11 +245,12 @@ func TestCutsComeBeforeSlotsOverflowAndBlocksStayFew(t *testing.T) {
 		}
 		require.Empty(t, db.writer.head.spills)
 		if db.Due() {
+			cuts++
 			checkpoint(t, db, n)
 			require.LessOrEqual(t, db.Stats().Blocks, 5)
 		}
 	}
-	require.InDelta(t, 21, db.flushes.Load(), 1)
+	require.InDelta(t, 22, cuts, 1)
 	requireCount(t, db, series*scrapes)
 }
 

@@ -130,8 +130,9 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	if err := cmp.Or(v.contents.Err(), db.checkNames()); err != nil { // the last checkpoint is from before any damage was used
 		return err
 	}
+	flushes := db.flushes.Load() + int64(countsAs(int64(c.head.samples), c.head.used))
 	for _, b := range blocks {
-		b.flush = int(db.flushes.Load()) + 1
+		b.flush = int(flushes)
 	}
 	now := db.layout.Load() // not v's: a compaction may have ended since
 	segments, blocks = slices.Concat(now.segments, segments), slices.Concat(now.blocks, blocks)
@@ -139,12 +140,18 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 	slices.SortStableFunc(blocks, func(a, b *block) int { return cmp.Compare(a.day, b.day) })
 	m := newManifest(c.Checkpoint, c.floor, &layout{spanFile: written, segments: segments, blocks: blocks, cells: now.cells})
 	return db.commit(m, files, func() {
-		db.flushes.Add(1)
+		db.flushes.Store(flushes)
 		v.spans.settle(c.spans, written)
 		db.publish(func(l *layout) {
 			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, slices.Delete(l.heads, 0, len(heads))
 		})
 	})
+}
+
+// countsAs returns how many flushes of the shortest heads one flush stands for. So what is timed by flushes does not depend on the heads' capacity.
+func countsAs(samples int64, series int) int {
+	const most = (mostCapacity + leastCapacity/2) / leastCapacity
+	return int(min(max((samples/int64(max(series, 1))+leastCapacity/2)/leastCapacity, 1), most))
 }
 
 // claimShort returns the block, if any, that the flush of a head should extend: the last of its day, if that is so short that

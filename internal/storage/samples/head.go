@@ -75,8 +75,11 @@ type head struct {
 }
 
 type headPage struct {
+	// Only the writer uses these two.
+	opened uint64        // the page's word of head.written, where it costs no miss of its own
+	tips   *[pageIDs]tip // valid for those series
+
 	slots [pageIDs]uint32 // the number + 1 of a series' first slot, or 0
-	tips  *[pageIDs]tip   // valid for the series that have been written to; only the writer uses this
 }
 
 // A spill has what did not fit in a series' slots.
@@ -246,7 +249,7 @@ func (h *head) chain(s *slot) iter.Seq[*slot] {
 // open gives a series its slot. It calls makeRoom before it allocates.
 func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	p := h.table.page(id)
-	if h.written.around(id) == 0 {
+	if p == nil || p.opened == 0 {
 		// The first write to a page since the cut copies its spans too. It also pays for its part of h.order.
 		if err := makeRoom(int(unsafe.Sizeof(*p) + unsafe.Sizeof(*p.tips) + pageIDs*unsafe.Sizeof(id) + unsafe.Sizeof(pageTimes{}))); err != nil {
 			return nil, err
@@ -267,7 +270,7 @@ func (h *head) open(id ID, makeRoom func(bytes int) error) (*slot, error) {
 	if err := h.allocate(n, 1, makeRoom); err != nil {
 		return nil, err
 	}
-	p.tips[id%pageIDs] = tip{slot: n}
+	p.tips[id%pageIDs], p.opened = tip{slot: n}, p.opened|bit(id)
 	h.written.add(id)
 	h.used++
 	return h.numbered(n + 1), nil

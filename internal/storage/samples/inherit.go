@@ -143,8 +143,8 @@ func (u *undoList) clone(options *Options) *undoList {
 	}
 	c.pages.Store(pages)
 	for base, series := range u.series.pages() {
-		own := &newestRecords{newest: series.newest}
-		copy(own.of[:], series.of[:])
+		own := new(newestRecords)
+		copy(own[:], series[:])
 		c.series.set(base, own)
 	}
 	c.charge(u.reserved)

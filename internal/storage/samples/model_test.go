@@ -172,7 +172,7 @@ func (m *model) write() {
 	if step > dayMillis {
 		n = min(n, 2)
 	}
-	m.db.Prefetch([]ID{id})
+	m.db.Prefetch([]ID{id}, []float64{1})
 	for range n {
 		m.append(id, t, m.rand.IntN(10) < histograms)
 		t += step

@@ -95,7 +95,7 @@ func (u *undoList) record(n uint64) *undoRecord {
 func (u *undoList) appendAdded(dst []timeRange, id ID, after, through uint64, window timeRange) ([]timeRange, error) {
 	var n uint64
 	if series := u.series.page(id); series != nil {
-		n = series.of[id%pageIDs].Load()
+		n = series[id%pageIDs].Load()
 	}
 	for n > after {
 		r := u.record(n)
@@ -136,7 +136,7 @@ func (r *Reader) mayHide() bool {
 func (r *Reader) prefetchNewest(ids []ID) {
 	for i := 0; i < len(ids) && r.mayHide(); i++ {
 		if series := r.view.undo.series.page(ids[i]); series != nil {
-			prefetchAt(&series.of[ids[i]%pageIDs])
+			prefetchAt(&series[ids[i]%pageIDs])
 		}
 	}
 }
@@ -152,7 +152,7 @@ func (r *Reader) prefetchRecords(ids []ID) {
 		if series == nil {
 			continue
 		}
-		if n := series.of[id%pageIDs].Load(); n > r.view.shown {
+		if n := series[id%pageIDs].Load(); n > r.view.shown {
 			if record := u.record(n); record != nil {
 				prefetchAt(record)
 			}

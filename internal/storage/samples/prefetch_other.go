@@ -3,3 +3,4 @@
 package samples
 
 func prefetchLines([]uintptr) {}
+func loadLines([]uintptr)     {}

@@ -24,7 +24,10 @@ func (w *writer) appendInPage(t int64, ids []ID, values []float64) (stored int, 
 	if spans == nil || page == nil || records == nil || !spans.owned {
 		return 0, false
 	}
-	usual, times, tips, slabs := spans.marks.active()&h.written.around(first), spans.times.Load(), page.tips, h.slabs.Load()
+	usual, times, tips, slabs := spans.marks.active()&page.opened, spans.times.Load(), page.tips, h.slabs.Load()
+	if times == nil || tips == nil { // which also spares the loads by which the compiler would check them
+		return 0, false
+	}
 	values = values[:len(ids)]
 	for i, id := range ids {
 		if id/pageIDs != first/pageIDs {

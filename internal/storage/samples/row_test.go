@@ -211,7 +211,7 @@ func (m *scrapeModel) find(id ID, t int64) (int, bool) {
 func (m *scrapeModel) apply(index uint64) {
 	m.db.BeginEntry(index)
 	for _, row := range m.log[index-1] {
-		m.db.Prefetch(row.ids)
+		m.db.Prefetch(row.ids, row.values)
 		for i := 0; i < len(row.ids); i++ {
 			if !row.native {
 				n := m.db.AppendRow(row.t, row.ids[i:], row.values[i:])

@@ -61,10 +61,7 @@ type undoEntry struct {
 }
 
 // newestRecords has the number of the newest record of each series in a page of ids, or 0.
-type newestRecords struct {
-	of     [pageIDs]atomic.Uint64
-	newest uint64 // of them all; only the writer uses it
-}
+type newestRecords [pageIDs]atomic.Uint64
 
 // An undoList has one writer, which notes each sample before any reader can see it.
 type undoList struct {
@@ -163,7 +160,7 @@ func (u *undoList) note(id ID, t, first, last int64) {
 // previous returns the record that a series' next one must lead to. Those that are gone all count as the last of them, so
 // that more series can share a record. That fails only readers whose pins the list has already ceased to keep.
 func (u *undoList) previous(series *newestRecords, id ID) uint64 {
-	return max(series.of[id%pageIDs].Load(), u.dropped)
+	return max(series[id%pageIDs].Load(), u.dropped)
 }
 
 // shares reports whether the open record would do for another series.
@@ -193,8 +190,8 @@ func (u *undoList) addRecord(t int64, previous uint64) {
 
 // join makes the open record a series' newest. The record can then no longer grow.
 func (u *undoList) join(series *newestRecords, id ID) {
-	u.openEnd, series.newest = math.MinInt64, u.openNumber
-	releaseUint64(&series.of[id%pageIDs], u.openNumber)
+	u.openEnd = math.MinInt64
+	releaseUint64(&series[id%pageIDs], u.openNumber)
 }
 
 // list adds the current entry to entries, before any reader can see what it does.
@@ -284,12 +281,21 @@ func (u *undoList) sweep(unneeded uint64) {
 	idle := u.nextSwept
 	u.swept.Store(idle) // first, so that a reader which misses a page can tell
 	for base, series := range u.series.pages() {
-		if series.newest <= idle {
+		if !series.anyAfter(idle) {
 			u.series.set(base, nil)
 			u.charge(-undoSeriesBytes)
 		}
 	}
 	u.sweptAt, u.nextSwept = u.entry.began, unneeded
+}
+
+func (r *newestRecords) anyAfter(n uint64) bool {
+	for i := range r {
+		if r[i].Load() > n {
+			return true
+		}
+	}
+	return false
 }
 
 // charge counts memory that the list cannot do without, or gives some back.

@@ -80,7 +80,7 @@ type writer struct {
 	reader    Reader
 	ahead     lookahead
 	comparer  native.Comparer
-	lines     []uintptr // see Prefetch
+	fetching  fetching
 }
 
 // A value is a float, or a histogram if that is not nil.

@@ -32,6 +32,9 @@ type entryWriter struct {
 	stamp    int64
 	maxAhead int64 // how far past a stamp a sample may be: MaxAhead, if the clocks agree
 
+	records int          // that have been applied
+	single  write.Record // of a row
+
 	// The series of the current record: its labels until it has an id.
 	key    []byte
 	digest samples.Digest // of key
@@ -48,7 +51,7 @@ type entryWriter struct {
 	barred    []pairs.Source      // the senders whose pulses are refused
 	refused   map[samples.ID]bool // see noteRefused
 	electing  elections.Entry
-	sampleSum uint64 // see hashSamples
+	sampleSum uint64 // see hashSample
 
 	outcome
 }
@@ -74,40 +77,15 @@ func (a *entryWriter) run(encoded []byte) error {
 	reader := write.NewRecordReader(encoded)
 	defer reader.Release()
 	defer a.closeNames()
-	var rows rows
-	number, lastT := 0, int64(0)
-	for records := reader.Next(); len(records) > 0; records = reader.Next() {
-		reader.Digest(records)
-		a.prefetch(records)
-		rows.find(records)
-		for i := 0; i < len(records); i++ {
-			if i += a.storeRow(&rows, records, i); i == len(records) {
-				break
-			}
-			switch r := &records[i]; {
-			case r.Labels != nil:
-				a.key, a.digest = r.Labels, *r.Digest
-				a.birth = a.judgeBirth()
-			case r.ID != 0:
-				a.key, a.id = nil, samples.ID(r.ID-1)
-			}
-			reason, err := a.admit(&records[i])
-			if err != nil {
+	var lastT int64
+	for rows := reader.NextRows(); rows != nil; rows = reader.NextRows() {
+		a.prefetch(rows)
+		for i := range rows.List {
+			if err := a.applyRow(&rows.List[i]); err != nil {
 				return err
 			}
-			a.hashSamples(records[i : i+1])
-			if reason != write.Accepted {
-				a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: number + i, Reason: reason})
-				a.noteRefused()
-			}
-			switch reason {
-			case write.Standby:
-				a.standby++
-			case write.TakeoverWaits, write.NoMemory:
-				a.waiting++
-			}
+			lastT = rows.List[i].T
 		}
-		number, lastT = number+len(records), records[len(records)-1].T
 	}
 	a.takeovers = a.electing.Takeovers
 	if a.stored > 0 && a.key == nil && !a.Backfill {
@@ -119,17 +97,38 @@ func (a *entryWriter) run(encoded []byte) error {
 	return a.storeExemplars()
 }
 
-func (a *entryWriter) prefetch(records []write.Record) {
-	ids := make([]samples.ID, 0, write.RecordsAtOnce)
-	for i := range records {
-		if id := records[i].ID; id != 0 {
-			ids = append(ids, samples.ID(id-1))
-		}
+func (a *entryWriter) prefetch(rows *write.Rows) {
+	a.db.Prefetch(rows.IDs, rows.Values)
+	if digests := appendDigests(make([]*samples.Digest, 0, len(rows.Others)), rows.Others); len(digests) > 0 {
+		a.db.PrefetchFrom(digests, a.ids.next)
 	}
-	a.db.Prefetch(ids)
-	if len(ids) < len(records) {
-		a.db.PrefetchFrom(appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records), a.ids.next)
+}
+
+func (a *entryWriter) applyRecord(r *write.Record) error {
+	switch {
+	case r.Labels != nil:
+		a.key, a.digest = r.Labels, *r.Digest
+		a.birth = a.judgeBirth()
+	case r.ID != 0:
+		a.key, a.id = nil, samples.ID(r.ID-1)
 	}
+	reason, err := a.admit(r)
+	if err != nil {
+		return err
+	}
+	a.hashSample(r)
+	if reason != write.Accepted {
+		a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: a.records, Reason: reason})
+		a.noteRefused()
+	}
+	switch reason {
+	case write.Standby:
+		a.standby++
+	case write.TakeoverWaits, write.NoMemory:
+		a.waiting++
+	}
+	a.records++
+	return nil
 }
 
 // admit decides on one record. A case that is added here must be added to admitsAny.
@@ -203,7 +202,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 // noteStored follows every sample that is stored. It takes some series that have each got one at the same time.
 func (a *entryWriter) noteStored(ids []samples.ID, t int64, fromGroup bool) {
 	a.stored += len(ids)
-	if t+ha.Lookback >= a.seal.through {
+	if a.stamp <= a.sweepsUntil && t+ha.Lookback >= a.seal.through {
 		a.ruling.Ungrouped.Note(ids, t, fromGroup)
 	}
 	if lateness := feed.LatenessOf(t, a.stamp); lateness > 0 && !a.Backfill {

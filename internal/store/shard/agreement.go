@@ -7,6 +7,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -73,18 +74,25 @@ func (a *entryWriter) checkAgreement() {
 	a.setHash(applyHash{a.index, sum})
 }
 
-// hashSamples adds some samples as the replica has read them. The refusals say whether they were stored.
-func (a *entryWriter) hashSamples(records []write.Record) {
+// hashSample adds a sample as the replica has read it. The refusals say whether it was stored.
+func (a *entryWriter) hashSample(r *write.Record) {
+	value := math.Float64bits(r.F)
+	if r.Histogram != nil {
+		value = xxhash.Sum64(r.Histogram)
+	}
+	a.sampleSum = sumWith(a.sampleSum, r.ID, r.T, value)
+}
+
+func (a *entryWriter) hashRow(ids []samples.ID, t int64, values []float64) {
 	sum := a.sampleSum
-	for i := range records {
-		r := &records[i]
-		value := math.Float64bits(r.F)
-		if r.Histogram != nil {
-			value = xxhash.Sum64(r.Histogram)
-		}
-		sum = combine(sum, combine(combine(r.ID, uint64(r.T)), value))
+	for i, id := range ids {
+		sum = sumWith(sum, uint64(id)+1, t, math.Float64bits(values[i]))
 	}
 	a.sampleSum = sum
+}
+
+func sumWith(sum, recordID uint64, t int64, value uint64) uint64 {
+	return combine(sum, combine(combine(recordID, uint64(t)), value))
 }
 
 // sumOfRulings covers what decides, beside the verdicts, which samples of HA senders are stored.

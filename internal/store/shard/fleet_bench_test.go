@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -74,7 +75,7 @@ func BenchmarkFleet(b *testing.B) {
 			targets := sending.targetsOf(b, epoch)
 			batches, series := batchesOf(targets, 1), len(slices.Concat(targets...))
 			s := settings.Defaults()
-			s.Version = 1
+			s.Version, s.ClusterVersion = 1, version.Newest
 			l := newLeader(b, s)
 			require.NoError(b, l.Close())
 			config := l.config
@@ -114,6 +115,10 @@ func BenchmarkFleet(b *testing.B) {
 			scrape()
 			note("series", series)
 			batches = batchesOf(targets, sending.queues)
+			for range 24 { // The first heads are short.
+				scrape()
+			}
+			preparing, applying, flushing = 0, 0, 0
 			for b.Loop() {
 				for range scrapes {
 					scrape()

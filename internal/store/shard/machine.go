@@ -88,6 +88,8 @@ type Machine struct {
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 
+	sweepsUntil int64 // the stamp after which no sweep can come, so that ruling need not follow samples
+
 	shown       atomic.Pointer[shownEntry] // follows each entry once its samples are visible
 	shownPolicy atomic.Pointer[Policy]     // follows settings and expiry in the same way
 	shownIDs    atomic.Pointer[numbering]  // and this follows lineage

@@ -1,51 +1,37 @@
 package shard
 
-import (
-	"github.com/fanoutdb/fanout/internal/cluster/write"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
-)
+import "github.com/fanoutdb/fanout/internal/cluster/write"
 
-// A row is consecutive records that are floats of one time, name their series by id, and have no sender. The samples of a
-// scrape come so. All that depends only on their time is decided once, and those of a row that are the newest samples of active
-// series are stored together. Every other record goes through admit, which would do the same with these.
-
-// rows has the ids and the values of the records that a reader has returned together, by their places.
-type rows struct {
-	ids    [write.RecordsAtOnce]samples.ID
-	values [write.RecordsAtOnce]float64
-	ends   [write.RecordsAtOnce]uint16 // the place after the last record of the same row; a record's own if it is in none
-}
-
-func (r *rows) find(records []write.Record) {
-	end := len(records)
-	for i := len(records) - 1; i >= 0; i-- {
-		record := &records[i]
-		if record.ID == 0 || record.Sender != 0 || record.Histogram != nil {
-			end = i
-		} else if end > i+1 && record.T != records[i+1].T {
-			end = i + 1
+// applyRow decides once all that depends only on a row's time, and stores together those of its samples that are
+// the newest of active series. Any other goes through admit, which would do the same with these.
+func (a *entryWriter) applyRow(row *write.Row) error {
+	if row.Record != nil {
+		return a.applyRecord(row.Record)
+	}
+	t, ids, values, admitted := row.T, row.IDs, row.Values, a.admitsAny(row.T)
+	for len(ids) > 0 {
+		n := 0
+		if admitted {
+			n = a.db.AppendRow(t, ids, values)
 		}
-		r.ids[i], r.values[i], r.ends[i] = samples.ID(record.ID-1), record.F, uint16(end)
+		if n > 0 {
+			a.key, a.id, a.records = nil, ids[n-1], a.records+n
+			a.noteStored(ids[:n], t, false)
+			a.hashRow(ids[:n], t, values)
+		}
+		if n == len(ids) {
+			break
+		}
+		a.single = write.Record{ID: uint64(ids[n]) + 1, T: t, F: values[n]}
+		if err := a.applyRecord(&a.single); err != nil {
+			return err
+		}
+		ids, values = ids[n+1:], values[n+1:]
 	}
+	return nil
 }
 
-// storeRow stores the records from some place on, for as long as they are a row and nothing is unusual. It returns how many.
-func (a *entryWriter) storeRow(r *rows, records []write.Record, from int) int {
-	t, end := records[from].T, int(r.ends[from])
-	if end == from || !a.admitsAny(t) {
-		return 0
-	}
-	n := a.db.AppendRow(t, r.ids[from:end], r.values[from:end])
-	if n == 0 {
-		return 0
-	}
-	a.key, a.id = nil, r.ids[from+n-1]
-	a.noteStored(r.ids[from:from+n], t, false)
-	a.hashSamples(records[from : from+n])
-	return n
-}
-
-// admitsAny reports whether admit would hand a sample of any series at this time to store. A backfill makes few series active, so it has no rows.
+// admitsAny reports whether admit would hand a sample of any series at this time to store. A backfill makes few series active, so it is left out.
 func (a *entryWriter) admitsAny(t int64) bool {
 	return t <= min(a.stamp, a.After)+a.maxAhead && t >= a.expiry.oldest(a.settings) && t > max(a.seal.through, a.tombstones.all.last) &&
 		a.After > a.lapsed && len(a.barred) == 0 && !a.Backfill

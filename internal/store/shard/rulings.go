@@ -23,6 +23,8 @@ const (
 	minuteMillis = 60_000
 	// rulingsOutlast is for how long after its last sender the book is kept at cluster version 4. A query node may be the last to hear of the upgrade.
 	rulingsOutlast = 10 * minuteMillis
+	// unknownSweeps is Machine.sweepsUntil after a checkpoint that may be from just after the upgrade.
+	unknownSweeps = -1
 )
 
 // Rulings returns what answers the calls of package ha.
@@ -78,6 +80,9 @@ func (r rulingReplica) FullScopes() (forNew, forIdle server.Bar, idleAfter time.
 
 // advanceHA moves the state of HA groups to an entry, before its body is applied.
 func (a *entryWriter) advanceHA() error {
+	if a.version < version.V4 || a.sweepsUntil == unknownSweeps {
+		a.sweepsUntil = a.stamp + 2*rulingsOutlast
+	}
 	if a.version >= version.V4 && a.stamp/minuteMillis > a.Machine.stamp/minuteMillis && a.ruling.Book.IdleSince(a.stamp-rulingsOutlast) {
 		a.ruling.Book.Load(nil)
 	}
@@ -140,6 +145,8 @@ func (ungroupedPart) save(m *Machine, s *shardpb.State) {
 }
 
 func (ungroupedPart) load(m *Machine, s *shardpb.State) error {
-	m.ruling.Ungrouped.Load(s.Ungrouped)
+	if m.ruling.Ungrouped.Load(s.Ungrouped); len(s.Ungrouped) > 0 {
+		m.sweepsUntil = unknownSweeps
+	}
 	return nil
 }
