@@ -27,8 +27,10 @@ func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {
 		for i := 0; !db.Due(); i++ {
 			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)))
 			require.NoError(t, err)
-			_, err = db.Append(id, 1, 1)
-			require.NoError(t, err)
+			for at := range int64(2) { // so that its samples take more than its labels
+				_, err = db.Append(id, at, float64(at)*1e6)
+				require.NoError(t, err)
+			}
 		}
 		total += db.Stats().HeadBytes
 	}
