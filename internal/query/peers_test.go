@@ -106,7 +106,7 @@ func TestAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
 // fill leaves one of a node's queues full, as reads that wait on slow links or on busy stores do.
 func fill(t *testing.T, n *Node, class scatter.Class) {
 	for range 200 {
-		go n.queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, class, nil)
+		go n.queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, admit.Everywhere, class, nil)
 	}
 }
 
@@ -166,7 +166,7 @@ func TestAnOwnersFullQueueRefusesNobodyElseBesideIdleStores(t *testing.T) {
 		nodes := startPair(t, new(transporttest.Throttle), nil)
 		for class := range scatter.Classes {
 			for range 200 { // as reads that wait on slow links do
-				go nodes[1].queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, class, nil)
+				go nodes[1].queue.Admit(t.Context(), &admit.Request{Arrived: time.Now()}, admit.Everywhere, class, nil)
 			}
 		}
 		time.Sleep(time.Second)

@@ -27,7 +27,7 @@ func TestARequestIsGivenUpOnlyInAnOverload(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				n, began := &Node{queue: admit.New(0, func() int { return c.crowd }, nil)}, time.Now()
 				for range 5 { // one fills the window, and the others wait
-					time.AfterFunc(c.overloadedFrom, func() { n.queue.Admit(t.Context(), &admit.Request{Rule: true}, scatter.Heavy, nil) })
+					time.AfterFunc(c.overloadedFrom, func() { n.queue.Admit(t.Context(), &admit.Request{Rule: true}, admit.Everywhere, scatter.Heavy, nil) })
 				}
 				ctx, stop := n.withPatience(t.Context())
 				defer stop()

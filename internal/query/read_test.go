@@ -72,6 +72,7 @@ func TestAStrongReadTakesNoReplicaThatIsShortOfItsReadIndex(t *testing.T) {
 		}
 		require.Equal(t, applied, read.Pin.Shards)
 
+		read.Pin.Summaries = nil // They do not cover the later pins.
 		pin := &read.Pin.Shards[1]
 		pin.Least, pin.Index = pin.Least+1, pin.Index+1
 		require.NoError(t, lookUp(t, read), "it waits for an idle leader's next tick")

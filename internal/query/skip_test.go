@@ -21,6 +21,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -194,5 +196,44 @@ func TestEveryKindOfReadAsksOnlyTheShardOfItsJob(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		_, err := n.Query(t.Context(), Request{Text: `m{job="small"}`, Start: at.UnixMilli()}, nil)
 		require.ErrorContains(t, err, "no reachable replica can vouch", "a lost shard fails the reads that skip it too")
+	})
+}
+
+// The buckets of one histogram are all on one shard, and no summary can tell that.
+func TestSeriesThatLieOnOneShardGetTheWholeBudget(t *testing.T) {
+	t.Parallel()
+	bubble.Test(t, func(t *testing.T) {
+		const buckets = 600
+		c, at := storetest.Start(t), time.Now()
+		n := startSplitNode(t, c)
+		c.SplitTo(t, 30)
+		n.write("other", 0, 500, at)
+		var request prompb.WriteRequest
+		for i := range buckets {
+			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
+				Labels:  []prompb.Label{{Name: "__name__", Value: "h_bucket"}, {Name: "i", Value: "0"}, {Name: "le", Value: fmt.Sprint(i)}},
+				Samples: []prompb.Sample{{Timestamp: at.UnixMilli(), Value: 1}},
+			})
+		}
+		message, err := request.Marshal()
+		require.NoError(t, err)
+		_, err = n.router.Record(tenant.Scope{}, message, at)
+		require.NoError(t, err)
+		time.Sleep(5 * time.Second)
+
+		ask := func(text string, series int64) (*Result, error) {
+			pool := budget.NewPool("query-0", 64<<20)
+			pool.Limits.Series = series
+			account := pool.Open()
+			t.Cleanup(account.Close)
+			return n.Query(t.Context(), Request{Text: text, Start: at.UnixMilli(), Options: Options{NoStore: true}}, account)
+		}
+		for _, stages := range []int{3, 1} {
+			result, err := ask("sum(h_bucket)", buckets)
+			require.NoError(t, err)
+			require.LessOrEqual(t, len(result.Stats.Stages), stages)
+		}
+		_, err = ask("sum(h_bucket)", buckets-1)
+		require.ErrorContains(t, err, "600 series")
 	})
 }

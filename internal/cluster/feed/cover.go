@@ -149,6 +149,9 @@ func (v *View) Covers(d Demand) bool { return len(v.uncovered(d, monotonic.Now()
 
 // uncovered returns the shards for which no replica, under lease, vouches.
 func (v *View) uncovered(d Demand, now time.Time) (missing []int) {
+	if v.weakest.meets(d, now) {
+		return nil
+	}
 shards:
 	for shard, holders := range v.All() {
 		for i := range holders {

@@ -119,14 +119,33 @@ func (w *Watcher) pinView(v *View, now time.Time) {
 	if ordered {
 		p.Watermark = watermark
 	}
+	v.weakest = weakestOf(v.pinnedBy, v.Layout)
 	v.summarize(p, w.directory)
 	w.directory = p.Summaries
+}
+
+// weakestOf returns a holder that meets a demand only if each shard's one does. As a rule it meets
+// every demand, and a read then need not look at the shards.
+func weakestOf(byShard []*Holder, layout *topology.Layout) Holder {
+	weakest := Holder{Progress: Progress{Serving: true, SafeTime: math.MaxInt64, Seal: math.MaxInt64}}
+	for shard := range layout.All() {
+		h := byShard[shard]
+		if h == nil {
+			return Holder{}
+		}
+		weakest.SafeTime, weakest.Seal = min(weakest.SafeTime, h.SafeTime), min(weakest.Seal, h.Final())
+		weakest.Lag, weakest.Ahead = max(weakest.Lag, h.Lag), max(weakest.Ahead, h.Ahead)
+		if weakest.leased.IsZero() || h.leased.Before(weakest.leased) {
+			weakest.leased = h.leased
+		}
+	}
+	return weakest
 }
 
 // Pin returns the pin for a read. Each of its states meets the read's demand, which the view must cover.
 func (v *View) Pin(d Demand) *Pin {
 	now := monotonic.Now()
-	if !slices.ContainsFunc(v.pinnedBy, func(h *Holder) bool { return h == nil || !h.meets(d, now) }) {
+	if v.weakest.meets(d, now) || !slices.ContainsFunc(v.pinnedBy, func(h *Holder) bool { return h == nil || !h.meets(d, now) }) {
 		return v.pin
 	}
 	return v.LowestPin(d)

@@ -63,6 +63,7 @@ type View struct {
 	oldSeals    []int             // the shards of which sealIsOld
 	splitting   topology.ShardSet // see shardRecord
 	pin         *Pin
+	weakest     Holder    // has no more than any of pinnedBy
 	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
 	built       time.Time
 	clock       time.Time     // the median of the shards' clocks when it was built, or zero if none is known
@@ -140,7 +141,7 @@ func (w *Watcher) View() *View {
 }
 
 func (w *Watcher) currentView() *View {
-	life := viewLife
+	life := w.viewLife()
 	if w.stretched { // No read gets this one.
 		life = pollTime
 	}
@@ -148,6 +149,12 @@ func (w *Watcher) currentView() *View {
 		w.view = w.build(now)
 	}
 	return w.view
+}
+
+// viewLife is longer in a large cluster, whose view takes a millisecond or more to build. The caller holds mu.
+func (w *Watcher) viewLife() time.Duration {
+	const stores = 100 // for each viewLife
+	return min(max(viewLife*time.Duration(len(w.stores))/stores, viewLife), idleViewLife)
 }
 
 // jumped reports whether the wall clock was set between two readings that were so far apart.
@@ -220,7 +227,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.Seal, v.Hindsight = min(v.Seal, w.shards[shard].seal), max(v.Hindsight, w.shards[shard].seal-w.shards[shard].final)
 		v.SealedThrough = min(v.SealedThrough, w.shards[shard].final, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
-		v.Due = min(v.Due, dueOf(holders, now))
+		v.Due = min(v.Due, dueOf(holders, now, w.viewLife()))
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.DeletedAt = max(v.DeletedAt, w.shards[shard].best.DeletedAt)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
@@ -265,12 +272,12 @@ func presentOf(holders []Holder, best Progress) int64 {
 }
 
 // dueOf returns the most that a shard's clock can have read promisedWithin before the last use of a new view.
-func dueOf(holders []Holder, now time.Time) int64 {
+func dueOf(holders []Holder, now time.Time, life time.Duration) int64 {
 	due := int64(math.MinInt64)
 	for _, h := range holders {
 		if h.serves(now) {
 			asked := h.leased.Add(-Lease)
-			due = max(due, h.SafeTime+h.Lag+(now.Sub(asked)+viewLife-promisedWithin).Milliseconds())
+			due = max(due, h.SafeTime+h.Lag+(now.Sub(asked)+life-promisedWithin).Milliseconds())
 		}
 	}
 	return due

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -23,6 +24,7 @@ import (
 type gather struct {
 	*Scatterer
 	job      Job
+	narrow   bool
 	account  *budget.Account
 	requests *budget.Account // a scope of account, for the large ones
 
@@ -62,7 +64,8 @@ type attempt struct {
 	silent   bool   // at the last check
 	givenUp  bool   // it has been silent past all patience
 	over     bool
-	err      error // why it did not cover all its shards
+	counted  *atomic.Int64 // see underWay
+	err      error         // why it did not cover all its shards
 	miss     Miss
 	took     time.Duration // for its store's Lag; 0 if it says nothing of that
 	price    float64
@@ -113,7 +116,7 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 	defer g.end()
 	checks := time.NewTimer(firstCheck)
 	defer checks.Stop()
-	var lagChecks <-chan time.Time
+	lagChecks := g.firstLagCheck()
 	for g.done < len(g.shards) {
 		due, lagDue := false, g.race.median.Load() == 0
 		select {
@@ -147,6 +150,7 @@ func (g *gather) run(giveUp transport.Health, stuck func() bool) error {
 
 func (g *gather) end() {
 	g.usual[g.job.Ticket.Class].note(g.halfway)
+	g.medians[g.job.Ticket.Class].note(g.halfway)
 	g.settleCredits()
 	g.noteLags()
 	defer g.cancel()
@@ -154,6 +158,7 @@ func (g *gather) end() {
 	g.requests.Close()
 	for _, a := range g.attempts {
 		if !a.over {
+			a.finish()
 			a.call.Cancel()
 		}
 	}
@@ -220,7 +225,7 @@ func (g *gather) choose(t *shardJob) target {
 		return target{store: t.merger, merge: true}
 	}
 	var best, last target
-	first := g.firstChoice(t)
+	first := g.leastBusy(t, g.firstChoice(t))
 	for i := range t.stores {
 		store := g.candidate(t, first, i)
 		switch to := (target{store: store}); {
@@ -261,6 +266,10 @@ func (g *gather) start(calls *transport.Batch, a *attempt) {
 	}
 	method, request := encodeRequest(g.job, a)
 	a.request = request
+	if g.narrow {
+		a.counted = g.underWay.of(a.store)
+		a.counted.Add(1)
+	}
 	g.result.Fragments++
 	g.result.NetworkBytes += int64(len(request))
 	a.call = calls.Begin(g.ctx, a.store, method, request, func(reply []byte, err error) {
@@ -292,7 +301,7 @@ func (g *gather) settle(o outcome) error {
 	if o.dropped != nil {
 		return o.dropped
 	}
-	a.over = true
+	a.finish()
 	g.result.NetworkBytes += int64(len(o.reply))
 	var r reply
 	if a.err = o.err; a.err == nil {
@@ -372,7 +381,7 @@ func (g *gather) drop(a *attempt) {
 	if a.over {
 		return
 	}
-	a.over = true
+	a.finish()
 	a.call.Cancel()
 	if a.hedged != "" {
 		a.took = 2 * time.Since(a.started) // a guess

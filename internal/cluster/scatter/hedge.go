@@ -153,7 +153,7 @@ func (g *gather) check(giveUp transport.Health) (again time.Duration) {
 			continue
 		case health >= transport.Silent, health == transport.Late && g.credit.spend(len(a.shards)):
 			a.hedged = silent
-		case g.halfway > 0 && now.Sub(a.started) > slowFactor*g.halfway+slowSlack && g.worthHedging(a) && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
+		case g.halfway > 0 && now.Sub(a.started) > slowFactor*max(g.halfway, g.job.Work)+slowSlack && g.worthHedging(a) && g.credit.spend(len(a.shards)+g.priceInShards()*len(a.shards)/g.done):
 			a.hedged = slow
 		case a.store.Stuck() && g.hasSoundRival(a), now.Sub(a.started) > g.overdueAfter() && g.hedgeOverdue(a):
 			a.hedged = slow
@@ -207,6 +207,7 @@ func (g *gather) settleCredits() {
 	if g.job.Ticket.Class.small() && g.result.Size <= Light {
 		g.lagCredit.earn(price)
 	}
+	g.chargeForUneven()
 	g.overdueCredit().earn(len(g.shards) + price)
 	switch took, class := time.Since(g.overdueAt), g.job.Ticket.Class; {
 	case g.overdueAt.IsZero():
@@ -214,6 +215,20 @@ func (g *gather) settleCredits() {
 		g.overdueCredit().charge(max(price, int(took/shardPrice)))
 	case !g.overtaken || took > class.overdueAfter()/slowFactor:
 		g.overdueCredit().charge(price)
+	}
+}
+
+// chargeForUneven is for the stores that were hedged only because they had more of the job's series. Those hedges were paid for at the others' price.
+func (g *gather) chargeForUneven() {
+	for _, a := range g.attempts {
+		beyond := inShards(a.price) - g.priceInShards()*len(a.shards)/max(g.done, 1)
+		switch {
+		case beyond <= 0:
+		case a.hedged == slow:
+			g.credit.charge(beyond)
+		case a.hedged == lagging:
+			g.lagCredit.charge(beyond)
+		}
 	}
 }
 

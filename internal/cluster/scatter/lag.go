@@ -9,7 +9,7 @@ import (
 )
 
 // A job ends with its slowest store, and of a hundred stores some are always slow: they compact, catch up, or share
-// a crowded machine. Series go to shards by their hashes, so each job is a race between equals, and tells which those are.
+// a crowded machine. Allowing for their prices, each job is a race between equals, and tells which those are.
 //
 //   - A store that has lately lagged sheds some of its calls to replicas that have not (shed.go). If that is nearly
 //     all, it gets a copy of a small job now and then, as a trial that nobody waits for, until it keeps up again.
@@ -51,7 +51,12 @@ func (r *race) excess(took time.Duration, price float64) time.Duration {
 // beginRace is called once the first stores have been asked.
 func (g *gather) beginRace(calls *transport.Batch) {
 	// A read index takes a follower longer than a leader, a merger has more to do than a store, and a large fragment is dear to send twice.
-	if len(g.attempts) < fewestCompared || g.job.GetReadIndexes || g.attempts[0].merge || len(g.job.Fragment) > smallMessage {
+	if len(g.attempts) == 0 || g.job.GetReadIndexes || g.attempts[0].merge || len(g.job.Fragment) > smallMessage {
+		return
+	}
+	if median := g.medians[g.job.Ticket.Class].Load(); g.narrow && len(g.attempts) <= fewStores && median > 0 {
+		g.race.median.Store(median)
+	} else if len(g.attempts) < fewestCompared {
 		return
 	}
 	g.race.stores = len(g.attempts)
@@ -127,7 +132,7 @@ func (g *gather) hedgeLagging() (again time.Duration) {
 	if len(last) == 0 {
 		return 0
 	}
-	lag, atOnce := r.excess(time.Since(latest), 0), max(r.stores/lagShare, 1)
+	lag, atOnce := r.excess(time.Since(latest), g.job.Work.Seconds()), max(r.stores/lagShare, 1)
 	if steps := (len(last) + atOnce - 1) / atOnce; lag < time.Duration(steps)*lagStep || 4*len(last) > r.stores+3 {
 		return max(lagStep-lag, lagStep, lag/checkShare)
 	}

@@ -31,8 +31,9 @@ func (g *gather) wantsMergers() bool {
 // machines in turn, and every twelfth may then be on the same one.
 func (g *gather) appointMergers() {
 	runs := map[int][]*shardJob{}
+	width := mergeShards * ((g.shards[len(g.shards)-1].ID + 1) / len(g.shards)) // Runs are longer where most shards are skipped.
 	for _, t := range g.shards {
-		runs[t.ID/mergeShards] = append(runs[t.ID/mergeShards], t)
+		runs[t.ID/width] = append(runs[t.ID/width], t)
 	}
 	for number, run := range runs {
 		place := slices.IndexFunc(run, func(t *shardJob) bool { return t.ID%mergeShards >= number*topology.Replicas%mergeShards })

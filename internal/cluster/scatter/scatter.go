@@ -11,6 +11,7 @@
 //	route.go      which replicas to ask, and in what order
 //	batch.go      when small fragments leave, so that they share messages
 //	gather.go     one job's calls, and their merge; inbox.go holds the replies
+//	narrow.go     jobs that ask few of many stores
 //	merge.go      which jobs go by way of merging stores
 //	hedge.go      when to ask another replica
 //	lag.go        which stores are slower than their like, and what is done about them
@@ -55,6 +56,7 @@ type Job struct {
 	SizeOnly bool              // it reads only indexes, so the metrics leave it out
 	Bulky    bool              // its partials are large, and merged they are little larger than one
 	Spread   bool              // it costs each store far more than a message does, so it has the cores of all zones, as a heavy job has
+	Work     time.Duration     // the price that its fullest store is expected to have, if the other stores will not tell that
 	Linger   time.Duration     // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }
 
@@ -102,6 +104,8 @@ type Scatterer struct {
 	overdueCredits [Classes]credit
 	batchers       [Classes]batcher
 	usual          [Classes]usual
+	medians        [Classes]runningMedian // of the jobs' times until half of their shards were done
+	underWay       underWay
 	routing        atomic.Pointer[routing] // of the last view
 	asked          *prometheus.CounterVec
 	skipped        prometheus.Counter
@@ -142,17 +146,20 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	}
 	g := s.newGather(ctx, job, routes, account)
 	s.skipped.Add(float64(all - len(routes)))
+	g.narrow = IsNarrow(len(routes), all)
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)
 	if g.wantsMergers() {
 		g.appointMergers()
 		g.beginAlone()
-	} else if len(job.Fragment) > smallMessage { // it would hold up a batch
+	} else if g.narrow || len(job.Fragment) > smallMessage { // which would hold up a batch
 		g.beginAlone()
 	} else {
 		s.batchers[job.Ticket.Class].join(len(g.shards)/topology.Replicas, job.Linger, g.begin)
 	}
 	err := g.run(transport.Lost, func() bool { return slices.ContainsFunc(g.shards, (*shardJob).lost) })
-	s.batchers[job.Ticket.Class].ended(time.Since(g.started))
+	if !g.narrow {
+		s.batchers[job.Ticket.Class].ended(time.Since(g.started))
+	}
 	if err == nil && !g.tooHeavy() {
 		err = g.shortfall()
 	}

@@ -10,18 +10,19 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
-// JobLabel and NamespaceLabel make a series' key, with its tenant.
-const JobLabel, NamespaceLabel = "job", "namespace"
+// JobLabel makes a series' key, with its namespace and its tenant.
+const JobLabel = "job"
 
 // A regular expression is taken to match if one value could take it over mostSteps, or once all have taken mostTime.
 const mostSteps, mostTime = 1 << 20, 20 * time.Millisecond
 
 func ofKey(m *labels.Matcher) bool {
-	return m.Name == JobLabel || m.Name == NamespaceLabel || m.Name == tenant.ShownLabel
+	return m.Name == JobLabel || m.Name == placement.NamespaceLabel || m.Name == tenant.ShownLabel
 }
 
 // nameOf is equal for selectors that match the same keys in the same way.

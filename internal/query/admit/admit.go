@@ -6,6 +6,7 @@
 //
 //	request.go   what is known of the query that work is for
 //	admit.go     a fragment's way through the queue
+//	sites.go     fragments for few stores wait apart from those for others
 //	window.go    how much of a class may be on the stores at once, by their delay
 //	review.go    what is done every few milliseconds while work waits
 //	order.go     who goes next
@@ -43,7 +44,8 @@ type Queue struct {
 
 	mu        sync.Mutex
 	lanes     [replyLane + 1]lane
-	reviewing bool // review is due
+	sites     map[Site][]lane // but for Everywhere
+	reviewing bool            // review is due
 	// In the latest spell between these, some request was always being held up by others.
 	fullFrom, fullTill time.Time
 	peerRefusedAt      time.Time
@@ -88,6 +90,7 @@ type lane struct {
 	unwantedRunning *group
 
 	busy, refused prometheus.Counter
+	countedAt     time.Time // of the last review that has added to busy
 }
 
 // isForStores reports whether l is that of a class, and not of something on this node.
@@ -122,33 +125,44 @@ func (g *group) takesMore() bool {
 // New returns a queue that lets large stages have so many bytes of memory at once. crowd says
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
-	q := &Queue{crowd: crowd, processorTime: monotonic.ProcessorTime, yield: runtime.Gosched}
+	q := &Queue{crowd: crowd, sites: map[Site][]lane{}, processorTime: monotonic.ProcessorTime, yield: runtime.Gosched}
 	q.gaveWay = promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "fanout_admission_gave_way_total", Help: "Times that reads were held back because writes were waiting for this node's cores."})
 	for i := range q.lanes {
 		l := &q.lanes[i]
-		l.class, l.short, l.joinable = scatter.Class(i), shortBounds[i], map[any]*group{}
-		l.clients = turns{(*Request).client, map[party]time.Time{}}
-		l.tenants = turns{(*Request).tenant, map[party]time.Time{}}
-		switch l.class {
-		case memoryLane:
-			l.name, l.size = "memory", float64(memory)
-		case startLane:
-			l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
-		case replyLane:
-			l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
-		default:
-			l.name, l.window, l.size = l.class.String(), windows[i], windows[i].least
-		}
+		l.init(scatter.Class(i))
 		metrics := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": l.name}, registerer))
 		l.refused = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_refused_total", Help: "Reads that were refused with 429."})
 		l.busy = metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_admission_full_seconds_total", Help: "Time during which reads were waiting for room."})
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_admission_wait_seconds", Help: "How long the last read that waits is expected to."}, func() float64 {
 			q.mu.Lock()
 			defer q.mu.Unlock()
-			return float64(len(l.waiting)) / l.rate(time.Now())
+			longest := 0.0
+			for lanes := range q.bySite() {
+				if i < len(lanes) {
+					longest = max(longest, float64(len(lanes[i].waiting))/lanes[i].rate(time.Now()))
+				}
+			}
+			return longest
 		})
 	}
+	q.lanes[memoryLane].size = float64(memory)
 	return q
+}
+
+func (l *lane) init(class scatter.Class) {
+	l.class, l.short, l.joinable = class, shortBounds[class], map[any]*group{}
+	l.clients = turns{(*Request).client, map[party]time.Time{}}
+	l.tenants = turns{(*Request).tenant, map[party]time.Time{}}
+	switch class {
+	case memoryLane:
+		l.name = "memory"
+	case startLane:
+		l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
+	case replyLane:
+		l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
+	default:
+		l.name, l.window, l.size = class.String(), windows[class], windows[class].least
+	}
 }
 
 // PressedWithin reports whether the stores have had no room to spare at some time in the last d.
@@ -187,11 +201,13 @@ func (q *Queue) Overloaded(arrived time.Time) bool {
 
 // Admit waits until a fragment may leave, or fails with failure.Shed. rows is equal for fragments that can
 // share a pass, or nil. The caller must call done, with the delay of the stores' replies or else 0.
-func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows any) (_ scatter.Ticket, done func(delay time.Duration), _ error) {
+func (q *Queue) Admit(ctx context.Context, r *Request, site Site, class scatter.Class, rows any) (_ scatter.Ticket, done func(delay time.Duration), _ error) {
 	if r.Rule && class == scatter.Rule { // the ruler bounds these itself
 		return scatter.Ticket{Class: class, Admitted: time.Now().UnixNano()}, func(time.Duration) {}, nil
 	}
-	l := &q.lanes[class]
+	q.mu.Lock()
+	l := &q.at(site)[class]
+	q.mu.Unlock()
 	if class == scatter.Heaviest && r.Refused.Load() && !r.Begun.Load() { // Its owner would read those rows again for the next query.
 		return scatter.Ticket{}, nil, l.errNoRoom(r)
 	}
@@ -217,23 +233,23 @@ func (q *Queue) Admit(ctx context.Context, r *Request, class scatter.Class, rows
 
 // Spread says how many zones the next heavy read may go to. A window opens only when a read ends, which would leave
 // the other zones idle until then. So each heavy class's window that is not in use gets a place for each zone.
-func (q *Queue) Spread(zones int) {
+func (q *Queue) Spread(site Site, zones int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for class := scatter.Heavy; class < scatter.Classes; class++ {
-		l := &q.lanes[class]
+		l := &q.at(site)[class]
 		if l.idle = float64(zones); l.running == 0 && len(l.waiting) == 0 {
 			l.size = max(l.size, l.idle)
 		}
 	}
 }
 
-// ShortOfMemory says that a fragment has found no memory, on a store or here. The windows halve, as TCP's does on a loss.
+// ShortOfMemory says that a fragment has found no memory, on a store or here. The windows of its site halve, as TCP's does on a loss.
 // That alone does not say that the stores are pressed: the queues will, if they then get long.
-func (q *Queue) ShortOfMemory() {
+func (q *Queue) ShortOfMemory(site Site) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.halveWindows()
+	halve(q.at(site))
 }
 
 // AwaitMemory waits until a large stage, or one of its tasks, can expect to find so many bytes. Without

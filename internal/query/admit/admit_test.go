@@ -27,6 +27,7 @@ type read struct {
 	*Request
 	class  *scatter.Class
 	rows   any
+	site   Site
 	memory int64
 	reply  bool
 	cost   time.Duration // of the stores, which are one core
@@ -63,8 +64,17 @@ type node struct {
 	reportsDelay bool
 	crowd        atomic.Int64
 
-	mu   sync.Mutex
-	left []*read // in that order
+	mu    sync.Mutex
+	left  []*read  // in that order
+	sites sync.Map // each has a core of its own
+}
+
+func (n *node) coreOf(site Site) chan struct{} {
+	if site == Everywhere {
+		return n.core
+	}
+	core, _ := n.sites.LoadOrStore(site, make(chan struct{}, 1))
+	return core.(chan struct{})
 }
 
 const stageMemory = 100
@@ -80,8 +90,10 @@ func onNode(t *testing.T, test func(*testing.T, *node)) {
 		n.Queue.mu.Lock()
 		defer n.Queue.mu.Unlock()
 		require.False(t, n.reviewing)
-		for _, l := range n.lanes {
-			require.Zero(t, len(l.waiting)+len(l.unwanted)+len(l.joinable)+int(l.running)+l.rules, l.name)
+		for lanes := range n.bySite() {
+			for _, l := range lanes {
+				require.Zero(t, len(l.waiting)+len(l.unwanted)+len(l.joinable)+int(l.running)+l.rules, l.name)
+			}
 		}
 	})
 }
@@ -113,7 +125,7 @@ func (n *node) run(ctx context.Context, r *read) {
 	case r.reply:
 		free, r.err = n.AwaitCore(ctx, r.Tenants, r.Client)
 	default:
-		r.ticket, done, r.err = n.Admit(ctx, r.Request, *cmp.Or(r.class, new(scatter.Heavy)), r.rows)
+		r.ticket, done, r.err = n.Admit(ctx, r.Request, r.site, *cmp.Or(r.class, new(scatter.Heavy)), r.rows)
 	}
 	if r.waited = time.Since(sent); r.err != nil {
 		return
@@ -121,7 +133,7 @@ func (n *node) run(ctx context.Context, r *read) {
 	n.mu.Lock()
 	n.left = append(n.left, r)
 	n.mu.Unlock()
-	delay := work(n.core, r.cost)
+	delay := work(n.coreOf(r.site), r.cost)
 	if !n.reportsDelay {
 		delay = 0
 	}
@@ -286,7 +298,7 @@ func TestAFullLaneHoldsUpNoOther(t *testing.T) {
 func TestLightReadsGiveWayOnlyToHeavyOnesWhoseRefusalsTheyDelay(t *testing.T) {
 	for _, throughLight := range []bool{false, true} {
 		onNode(t, func(t *testing.T, n *node) {
-			_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, scatter.Heavier, nil)
+			_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, Everywhere, scatter.Heavier, nil)
 			n.sendMany(100, func(int) *read { return from("a", 0).in(scatter.Heavier) })
 			each := func(int) *read { return from("a", 25*ms).in(scatter.Light) }
 			light := n.flood(15*ms, 2500*ms, each)
@@ -308,7 +320,7 @@ func TestLightReadsGiveWayOnlyToHeavyOnesWhoseRefusalsTheyDelay(t *testing.T) {
 // A heavy read of a new shape, however rare, must get through the light lane in time to be refused in its own.
 func TestALightLaneThatRefusesAnywayIsShortBesideAHeavyOneThatStands(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
-		_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, scatter.Heavier, nil)
+		_, end, _ := n.Admit(t.Context(), &Request{Client: "a", Arrived: time.Now()}, Everywhere, scatter.Heavier, nil)
 		n.sendMany(3, func(int) *read { return from("a", 0).in(scatter.Heavier) })
 		light := n.flood(10*ms, 18*time.Second, func(int) *read { return from("a", 25*ms).in(scatter.Light) })
 		require.NotEmpty(t, n.refused(light...))
@@ -651,7 +663,7 @@ func testYielding(t *testing.T, queues, goesOn scatter.Class) {
 	onNode(t, func(t *testing.T, n *node) {
 		urgent := make([]func(time.Duration), int(windows[queues].least))
 		for i := range urgent {
-			_, urgent[i], _ = n.Admit(t.Context(), &Request{}, queues, nil)
+			_, urgent[i], _ = n.Admit(t.Context(), &Request{}, Everywhere, queues, nil)
 		}
 		n.send(from("panel", ms).in(queues))
 		lastWait := func(class scatter.Class, rule bool) time.Duration {

@@ -37,12 +37,14 @@ func (q *Queue) GiveWay() {
 	q.gaveWay.Inc()
 	q.lanes[startLane].concession.deepen()
 	q.lanes[replyLane].concession.deepen()
-	q.halveWindows()
+	for lanes := range q.bySite() {
+		halve(lanes)
+	}
 }
 
-func (q *Queue) halveWindows() {
+func halve(lanes []lane) {
 	for c := range scatter.Classes {
-		w := &q.lanes[c].window
+		w := &lanes[c].window
 		w.size = max(w.size/2, w.least)
 	}
 }

@@ -45,13 +45,13 @@ type backlog map[scatter.Class]time.Duration
 // isCold takes more than one crowd, since one slow panel draws a crowd too.
 func (q *Queue) isCold() bool { return q.crowd() > 1 }
 
-func (q *Queue) backlog(now time.Time) backlog {
+func (q *Queue) backlog(site []lane, now time.Time) backlog {
 	if !q.isCold() {
 		return nil
 	}
 	b := backlog{}
 	for class := scatter.Light; class < scatter.Classes; class++ {
-		if l := &q.lanes[class]; len(l.waiting) > 0 {
+		if l := &site[class]; len(l.waiting) > 0 {
 			b[class] = l.wait(len(l.waiting), l.rate(now))
 		}
 	}

@@ -102,7 +102,7 @@ func TestWhatAnotherNodeHasRefusedTakesFreeRoomButDoesNotQueue(t *testing.T) {
 		admit := func() error {
 			r := &Request{Arrived: time.Now()}
 			r.Refused.Store(true)
-			_, done, err := n.Admit(t.Context(), r, scatter.Heavy, nil)
+			_, done, err := n.Admit(t.Context(), r, Everywhere, scatter.Heavy, nil)
 			if err == nil {
 				time.AfterFunc(time.Second, func() { done(0) })
 			}

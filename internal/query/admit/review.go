@@ -22,28 +22,41 @@ func (q *Queue) review() {
 	defer q.mu.Unlock()
 	now := time.Now()
 	q.reviewing = false
-	urgentWorkQueues := q.lanes[scatter.Rule].stands(now) || q.lanes[scatter.Refresh].stands(now)
-	for i := range q.lanes {
-		l := &q.lanes[i]
-		l.yielding = urgentWorkQueues && l.isNewWork()
-		l.sortOut(now)
-		l.turnAway(now)
-		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
-		if len(l.waiting) > 0 {
-			q.reviewLane(l, now)
-		} else {
-			clear(l.clients.served)
-			clear(l.tenants.served)
-		}
-		l.release()
+	urgentEverywhere := urgentWorkQueues(q.lanes[:], now)
+	for lanes := range q.bySite() {
+		q.reviewSite(lanes, urgentEverywhere || urgentWorkQueues(lanes, now), now)
 	}
 	if q.reviewing {
 		time.AfterFunc(reviewEvery, q.review)
 	}
 }
 
-func (q *Queue) reviewLane(l *lane, now time.Time) {
-	l.busy.Add(reviewEvery.Seconds())
+func urgentWorkQueues(lanes []lane, now time.Time) bool {
+	return lanes[scatter.Rule].stands(now) || lanes[scatter.Refresh].stands(now)
+}
+
+func (q *Queue) reviewSite(lanes []lane, urgentWorkQueues bool, now time.Time) {
+	for i := range lanes {
+		l := &lanes[i]
+		l.yielding = urgentWorkQueues && l.isNewWork()
+		l.sortOut(now)
+		l.turnAway(now)
+		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
+		if len(l.waiting) > 0 {
+			q.reviewLane(l, lanes, now)
+		} else {
+			clear(l.clients.served)
+			clear(l.tenants.served)
+		}
+		l.release()
+	}
+}
+
+func (q *Queue) reviewLane(l *lane, site []lane, now time.Time) {
+	if whole := &q.lanes[l.class]; whole.countedAt != now { // once for all sites
+		whole.countedAt = now
+		l.busy.Add(reviewEvery.Seconds())
+	}
 	l.order(l.rate(now))
 	heldUp, since := l.heldUp(now)
 	q.noteFull(since, now)
@@ -52,7 +65,7 @@ func (q *Queue) reviewLane(l *lane, now time.Time) {
 	}
 	var cold backlog
 	if l.isNewWork() {
-		cold = q.backlog(now)
+		cold = q.backlog(site, now)
 	}
 	pressed := float64(heldUp) >= max(l.rate(now)*pressedWait.Seconds(), pressedGroups) // so freshness gives way first
 	if len(l.waiting) > largestPile || !q.isWaking(now) {

@@ -31,7 +31,7 @@ func startSender(t *testing.T, cores chan struct{}, cost time.Duration) *sender 
 		clients.Go(func() {
 			random := rand.New(rand.NewPCG(client, 0))
 			for t.Context().Err() == nil {
-				_, done, _ := s.Admit(context.Background(), &Request{Rule: true, Arrived: time.Now()}, scatter.Heavy, nil)
+				_, done, _ := s.Admit(context.Background(), &Request{Rule: true, Arrived: time.Now()}, Everywhere, scatter.Heavy, nil)
 				s.onStores.Add(1)
 				delay := work(cores, cost*time.Duration(75+random.IntN(51))/100)
 				s.onStores.Add(-1)

@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/summary"
+	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/running"
@@ -48,7 +49,7 @@ type Dispatcher struct {
 // A knownSize is what the stores last said of a shape.
 type knownSize struct {
 	class      scatter.Class
-	shardPrice float64 // in seconds; 0 if it was not run
+	shardPrice float64 // in seconds, of a shard that has its series; 0 if it was not run
 	skew
 }
 
@@ -89,20 +90,24 @@ func (r *Read) classOf(f *plan.Fragment, size scatter.Class) scatter.Class {
 func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ scatter.Result, sent time.Time, _ error) {
 	shape, rows := f.Shape(), f.Rows()
 	size, known := r.sizes.Get(shape)
+	site := admit.SiteOf(job.Only, r.Shards())
 	for tries := 0; ; {
 		class := r.classOf(f, size.class)
 		job.Spread = size.isLarge() && class != scatter.Light // which would gain nothing (journal 368)
-		if class >= scatter.Heavy {
-			r.config.Queue.Spread(fitZones(r.config.View()))
+		if size.bearing > 0 || site != admit.Everywhere {
+			job.Work = time.Duration(topology.Replicas * size.shardPrice * float64(time.Second))
 		}
-		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, class, rows)
+		if class >= scatter.Heavy {
+			r.config.Queue.Spread(site, fitZones(r.config.View(), job.Only))
+		}
+		ticket, done, err := r.config.Queue.Admit(ctx, r.Request, site, class, rows)
 		if err != nil {
 			return scatter.Result{}, time.Time{}, err
 		}
 		job.Ticket, sent = ticket, monotonic.Now()
 		result, err := r.scatter(ctx, job)
 		if failure.KindOf(err) == failure.Busy {
-			r.config.Queue.ShortOfMemory()
+			r.config.Queue.ShortOfMemory(site)
 			_, onStores := errors.AsType[scatter.StoresBusy](err)
 			if tries == 0 || onStores && r.Request.OutwaitsStores() && sleep.For(ctx, memoryPause<<min(tries, 8)) {
 				tries++
@@ -124,15 +129,7 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 			}
 			return scatter.Result{}, sent, failure.New(failure.Unavailable, "a shard was recovered or restored during the query: try again")
 		}
-		asked := cmp.Or(job.Only.Len(), r.Shards())
-		bearing, matters := bearingOf(result, asked), size.bearing > 0 || result.Count != nil && !f.SizeOnly
-		size = knownSize{class: result.Size}
-		if result.Count == nil {
-			size.shardPrice = result.Price.CPU / float64(asked)
-		}
-		if matters && bearing > 0 {
-			size.skew = skew{bearing, selectorsOf(f)}
-		}
+		size = r.sizeOf(f, result, cmp.Or(job.Only.Len(), r.Shards()), size.bearing > 0)
 		if known || size.isLarge() || size.bearing > 0 {
 			r.sizes.Put(shape, size, 1)
 		}
@@ -142,12 +139,28 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 	}
 }
 
-// fitZones returns how many replicas are up to date, of the shard that has the most.
-func fitZones(v *feed.View) (most int) {
-	for _, holders := range v.Shards {
+// sizeOf returns what a job that has asked so many shards tells of its shape. A skew matters only to a fragment that is large, or has been.
+func (r *Read) sizeOf(f *plan.Fragment, result scatter.Result, asked int, wasSkewed bool) knownSize {
+	size, bearing := knownSize{class: result.Size}, bearingOf(result, asked)
+	if result.Count == nil {
+		// Each store's price has a part that needs no series, and that counts as if the store had been asked for all its shards.
+		stores := float64(result.Fragments - result.Hedges)
+		fixed := min(stores*operator.FragmentTime.Seconds(), result.Price.CPU)
+		shards := max(float64(asked), min(topology.Replicas*stores, float64(r.Shards())))
+		size.shardPrice = fixed/shards + (result.Price.CPU-fixed)/float64(cmp.Or(bearing, asked))
+	}
+	if bearing > 0 && (wasSkewed || size.isLarge() || result.Count != nil && !f.SizeOnly) {
+		size.skew = skew{bearing, selectorsOf(f)}
+	}
+	return size
+}
+
+// fitZones returns how many replicas are up to date, of the one among some shards that has the most.
+func fitZones(v *feed.View, shards topology.ShardSet) (most int) {
+	for shard := range shards.All() {
 		fit := 0
-		for _, h := range holders {
-			if h.Fit {
+		for i := 0; shard < len(v.Shards) && i < len(v.Shards[shard]); i++ {
+			if v.Shards[shard][i].Fit {
 				fit++
 			}
 		}

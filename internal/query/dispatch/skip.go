@@ -63,7 +63,7 @@ type skew struct {
 }
 
 // Bearing returns how many shards would hold f's series if each had as many as the fullest, as far as that is known.
-// It is 0 unless such a fragment has been over its cap.
+// It is 0 unless such a fragment has been large, or over its cap.
 func (r *Read) Bearing(f *plan.Fragment) int {
 	addressed := *f
 	addressed.Tenants = r.Tenants

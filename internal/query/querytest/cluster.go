@@ -26,7 +26,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -63,8 +62,6 @@ type Cluster struct {
 	Skipper *root.Skipper
 	// Summarized has fragments skip shards by their summaries, which know only of what Load has stored.
 	Summarized bool
-	// Place, if it is set, gives each series its shard in place of its hash.
-	Place func(labels.Labels) int
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
 	Seal int64
 	// Delayed makes each reply take a time that follows from the seed. On a fake
@@ -125,15 +122,12 @@ func (c *Cluster) Load(batch []promql.Sample) {
 	change := feed.Change{MinT: batch[0].T, MaxT: batch[0].T, Lateness: 1, Shared: batch[0].Metric}
 	for _, s := range batch {
 		shard := topology.ShardOf(s.Metric, len(c.Shards))
-		if c.Place != nil {
-			shard = c.Place(s.Metric)
-		}
-		key := placement.Key{Tenant: s.Metric.Get(tenant.StoredLabel), Job: s.Metric.Get(summary.JobLabel), Namespace: s.Metric.Get(summary.NamespaceLabel)}
-		if c.keys[shard].Add(key, summary.Span{MinT: s.T, MaxT: s.T}) {
+		key := samples.AppendKey(nil, s.Metric)
+		if c.keys[shard].Add(samples.PlacedOf(key).Key, summary.Span{MinT: s.T, MaxT: s.T}) {
 			c.summaries[shard] = nil
 		}
 		db := c.Shards[shard].Samples
-		id, err := db.Create(samples.AppendKey(nil, s.Metric))
+		id, err := db.Create(key)
 		if err == nil && s.H != nil {
 			_, err = db.AppendHistogram(id, s.T, s.H)
 		} else if err == nil {

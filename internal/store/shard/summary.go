@@ -51,7 +51,7 @@ type review struct {
 func (r *Replica) Summary() *summary.Summary {
 	view := r.machine.db.View()
 	defer view.Close()
-	ofKey := func(name string) bool { return name == summary.JobLabel || name == summary.NamespaceLabel }
+	ofKey := func(name string) bool { return name == summary.JobLabel || name == placement.NamespaceLabel }
 	if turns := view.Turns(); turns != nil && slices.ContainsFunc(turns.ReplicaLabels, ofKey) {
 		return nil // A read can see values of that label which no series is stored with.
 	}
@@ -89,21 +89,6 @@ func (s *summarizer) add(k placement.Key, span summary.Span) {
 
 func (s *summarizer) listens() bool { return s.keys != nil || s.review != nil }
 
-// summaryKeyOf takes a series' labels as they are stored. The result shares their memory.
-func summaryKeyOf(series []byte) (k placement.Key) {
-	for name, value := range samples.KeyPairs(series) {
-		switch name {
-		case tenant.StoredLabel:
-			k.Tenant = value
-		case summary.JobLabel:
-			k.Job = value
-		case summary.NamespaceLabel:
-			k.Namespace = value
-		}
-	}
-	return k
-}
-
 // openSpan has all that remote write can still store.
 func (m *Machine) openSpan() summary.Span {
 	return summary.Span{MinT: m.seal.through, MaxT: math.MaxInt64}
@@ -112,7 +97,7 @@ func (m *Machine) openSpan() summary.Span {
 // summarizeActive is called before the current record's series becomes active.
 func (a *entryWriter) summarizeActive() {
 	if a.summarizer.listens() {
-		a.summarizer.add(summaryKeyOf(a.currentKey()), a.openSpan())
+		a.summarizer.add(samples.PlacedOf(a.currentKey()).Key, a.openSpan())
 	}
 }
 
@@ -122,7 +107,7 @@ func (a *entryWriter) summarizeBackfill(t int64) {
 	if last := &s.backfilled; !s.listens() || last.ok && last.id == a.id && last.span.Has(span) {
 		return
 	}
-	s.add(summaryKeyOf(a.seriesKey()), span)
+	s.add(samples.PlacedOf(a.seriesKey()).Key, span)
 	s.backfilled.id, s.backfilled.span, s.backfilled.ok = a.id, span.Rounded(), true
 }
 
@@ -151,7 +136,7 @@ func (m *Machine) beginReview() {
 		defer r.ended.Store(true)
 		found := new(summary.Builder)
 		for item := range m.exemplars.All() { // which can outlast their series
-			found.Add(summaryKeyOf(item.Series), summary.Span{MinT: math.MaxInt64, MaxT: math.MinInt64})
+			found.Add(samples.PlacedOf(item.Series).Key, summary.Span{MinT: math.MaxInt64, MaxT: math.MinInt64})
 		}
 		const seriesAtOnce = 1 << 15 // A view holds memory that writes may need.
 		ids := make([]samples.ID, 0, min(seriesAtOnce, m.db.Stats().Series+1))
@@ -175,8 +160,9 @@ func reviewSome(db *samples.DB, found *summary.Builder, ids []samples.ID, from s
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	ids = view.AppendStored(ids, from)
 	var keys []placement.Key
-	places := samples.Tabulate(nil, view, ids, []string{tenant.StoredLabel, summary.JobLabel, summary.NamespaceLabel}, func(id samples.ID) int {
-		keys = append(keys, summaryKeyOf(view.AppendKey(nil, id)))
+	keyOf := view.PlacementKeys()
+	places := samples.Tabulate(nil, view, ids, []string{tenant.StoredLabel, summary.JobLabel, placement.NamespaceLabel}, func(id samples.ID) int {
+		keys = append(keys, keyOf(id))
 		return len(keys) - 1
 	})
 	spans := slices.Repeat([]summary.Span{{MinT: math.MaxInt64, MaxT: math.MinInt64}}, len(keys))
