@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -86,27 +88,44 @@ func (r *Router) guessPlaces(req *request) error {
 	if err := r.routes.Await(writeTimeout); err != nil {
 		return err
 	}
-	guesser, needed := r.routes.Guesser(req.tenant.Stored(), req.layout)
-	if !needed {
+	guesser := guessers.Get().(*route.Guesser)
+	defer guessers.Put(guesser)
+	if !guesser.Reset(r.routes, req.tenant.Stored(), req.layout) {
 		return nil
 	}
 	if req.backfill { // Its roll call needs the right shards, and its fence their deletions.
 		guesser.Distrust()
+	}
+	for _, run := range req.runs {
+		guesser.Foresee(run.Target)
 	}
 	for n, run := range req.runs {
 		series := req.series[run.first:]
 		if n+1 < len(req.runs) {
 			series = req.series[run.first:req.runs[n+1].first]
 		}
-		guesser.Begin(run.Target, req.at(series[0].key))
-		for i := range series {
-			var guessed bool
-			if series[i].place, guessed = guesser.Place(series[i].place); !guessed {
-				req.lose(&series[i])
-			}
+		if guesser.Begin(run.Target, req.at(series[0].key)) {
+			req.placeRun(guesser, series)
 		}
 	}
 	return nil
+}
+
+var guessers = sync.Pool{New: func() any { return new(route.Guesser) }}
+
+func (r *request) placeRun(guesser *route.Guesser, series []requestSeries) {
+	var places [route.PlacedAtOnce]topology.Hash
+	for some := range slices.Chunk(series, len(places)) {
+		for i := range some {
+			places[i] = some[i].place
+		}
+		lost := guesser.Place(places[:len(some)])
+		for i := range some {
+			if some[i].place = places[i]; lost&(1<<i) != 0 {
+				r.lose(&some[i])
+			}
+		}
+	}
 }
 
 func (r *request) lose(s *requestSeries) {

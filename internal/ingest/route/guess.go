@@ -1,7 +1,6 @@
 package route
 
 import (
-	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
@@ -20,7 +19,7 @@ type Target struct {
 
 // A knownID spares the reading of a key's labels.
 type knownID struct {
-	job uint64 // see Guesser.salt
+	job uint64 // the sum of Target.Job and the ID's tenant
 	id  placement.ID
 }
 
@@ -47,80 +46,123 @@ func rowOf(t *placement.Table, key placement.Key) (id placement.ID, row *placeme
 	return id, row, known
 }
 
-// A Guesser places the series of one request, a target at a time.
+// A Guesser places the series of one request, a target at a time. The hints are far larger than the processor's caches,
+// so it reads many before it uses the first.
 type Guesser struct {
 	router *Router
 	table  *placement.Table
 	layout *topology.Layout
 	hints  hints  // may be nil
-	salt   uint64 // stands for the tenant, which has no share in a hash
+	tenant uint64 // as in a placement.ID; it has no share in a hash
 
-	job   topology.Hash
-	row   *placement.Row
-	known bool
+	job    topology.Hash
+	row    *placement.Row
+	known  bool
+	rulers [placement.MostGenerations]ruler
+	ruled  uint32 // a bit for each of those that is of the row
+	marks  []mark
 
-	state  targetState
-	window placement.Window // of the target's generation
+	state      targetState
+	generation int // the target's
 }
 
 type targetState uint8
 
 const (
-	together  targetState = iota // all its series are guessed to be in one window
+	together  targetState = iota // all its series are guessed to be in one generation
 	scattered                    // it has exceptions
 	unseen                       // its key has several generations, and there is no hint
 	unopened                     // its key's row is not known
 )
 
-// Guesser takes the value of a tenant's stored label. None is needed while each series' place is its hash.
-func (r *Router) Guesser(owner string, layout *topology.Layout) (_ Guesser, needed bool) {
-	g := Guesser{router: r, table: r.rows.Table(), layout: layout, salt: xxhash.Sum64String(owner), known: true}
+// Reset readies a guesser, given the value of a tenant's stored label. It returns false if each series' place is its hash.
+func (g *Guesser) Reset(r *Router, owner string, layout *topology.Layout) (needed bool) {
+	table := r.rows.Table()
+	if table.Len() == 0 && table.Closed {
+		return false
+	}
+	*g = Guesser{router: r, table: table, layout: layout, tenant: placement.Key{Tenant: owner}.ID().Tenant, known: true, marks: g.marks[:0]}
 	if made := r.hints.Load(); made != nil {
 		g.hints = *made
 	}
-	return g, g.table.Len() > 0 || !g.table.Closed
+	return true
 }
 
 // Distrust has the guesser go by no hint.
 func (g *Guesser) Distrust() { g.hints = nil }
 
-// Begin turns to a target, given the labels of one of its series.
-func (g *Guesser) Begin(t Target, labels []byte) {
-	if t.Job != g.job {
-		g.job, g.row, g.known = t.Job, nil, true
-		if t.Job != 0 {
-			g.row, g.known = g.table.Row(g.router.recallID(uint64(t.Job)+g.salt, labels))
-		}
-	}
-	switch {
-	case !g.known:
-		g.state = unopened
-	case g.row.Generations() <= 1:
-		g.state, g.window = together, g.row.Newest()
-	default:
-		g.state = unseen
-		if h, found := g.hints.forTarget(g.row, t); found {
-			g.state, g.window = together, g.row.Windows[h.generation()]
-			if h&mixed != 0 {
-				g.state = scattered
-			}
-		}
+// Foresee is told of each target some time before it begins.
+func (g *Guesser) Foresee(t Target) {
+	if g.hints != nil {
+		g.hints.touch(targetHash(g.tenant, t))
 	}
 }
 
-// Place guesses where on the ring a series of the target is. Without a guess, the caller must Find it.
-func (g *Guesser) Place(hash topology.Hash) (_ topology.Hash, guessed bool) {
+// Begin turns to a target, given the labels of one of its series. It returns false if each one's place is its hash.
+func (g *Guesser) Begin(t Target, labels []byte) (needed bool) {
+	if t.Job != g.job {
+		g.job, g.row, g.known, g.ruled, g.marks = t.Job, nil, true, 0, g.marks[:0]
+		if t.Job != 0 {
+			g.row, g.known = g.table.Row(g.router.recallID(uint64(t.Job)+g.tenant, labels))
+		}
+	}
+	g.state, g.generation = together, 0
+	switch {
+	case !g.known:
+		g.state = unopened
+	case g.row.Generations() > 1:
+		h, found := g.hints.forTarget(g.row, t)
+		if g.generation = h.generation(); !found {
+			g.state = unseen
+		} else if h&mixed != 0 {
+			g.state = scattered
+		}
+	}
+	return g.state != together || g.row != nil && len(g.row.Windows[g.generation]) > 0
+}
+
+// PlacedAtOnce is the most hashes that Place takes.
+const PlacedAtOnce = 64
+
+// Place replaces the hashes of some of the target's series by guesses at their places on the ring. It sets a bit for
+// each at which it has none, and which the caller must Find.
+func (g *Guesser) Place(hashes []topology.Hash) (lost uint64) {
 	switch g.state {
+	case together:
+		ruler := g.ruler(g.generation)
+		for i, hash := range hashes {
+			hashes[i] = ruler.place(hash)
+		}
 	case scattered:
-		if h, found := g.hints.get(kinHash(g.row, hash)); found && h.generation() < len(g.row.Windows) {
-			return g.row.Windows[h.generation()].Place(hash), true
+		for _, hash := range hashes {
+			g.hints.touch(kinHash(g.tenant, hash))
+		}
+		for i, hash := range hashes {
+			generation := g.generation
+			if h, found := g.hints.get(kinHash(g.tenant, hash)); found && h.generation() < len(g.row.Windows) {
+				generation = h.generation()
+			}
+			hashes[i] = g.ruler(generation).place(hash)
 		}
 	case unseen:
-		return solePlace(g.row, hash, g.layout)
+		for i, hash := range hashes {
+			var sole bool
+			if hashes[i], sole = solePlace(g.row, hash, g.layout); !sole {
+				lost |= 1 << i
+			}
+		}
 	case unopened:
-		return hash, false
+		lost = 1<<len(hashes) - 1
 	}
-	return g.window.Place(hash), true
+	return lost
+}
+
+func (g *Guesser) ruler(generation int) *ruler {
+	if g.ruled&(1<<generation) == 0 {
+		g.ruled |= 1 << generation
+		g.rulers[generation], g.marks = rulerOf(g.row.Windows[generation], g.marks)
+	}
+	return &g.rulers[generation]
 }
 
 // solePlace returns a hash's place in the newest generation, and whether all its candidates are one shard.
@@ -156,14 +198,14 @@ func (r *Router) recallID(job uint64, labels []byte) placement.ID {
 }
 
 // A series with no other hashed label has its target's hash, so the two kinds of hint need different keys.
-func kinHash(row *placement.Row, hash topology.Hash) uint64 { return uint64(hash) + row.ID.Tenant }
-func targetHash(row *placement.Row, t Target) uint64        { return ^kinHash(row, t.Hash) }
+func kinHash(tenant uint64, hash topology.Hash) uint64 { return uint64(hash) + tenant }
+func targetHash(tenant uint64, t Target) uint64        { return ^kinHash(tenant, t.Hash) }
 
 func (h hints) forTarget(row *placement.Row, t Target) (_ hint, found bool) {
 	if h == nil {
 		return 0, false
 	}
-	own, found := h.get(targetHash(row, t))
+	own, found := h.get(targetHash(row.ID.Tenant, t))
 	return own, found && own.generation() < len(row.Windows)
 }
 
@@ -194,9 +236,9 @@ func (h hints) learn(row *placement.Row, series []*Series) {
 		if !s.Permit.To.Hashes.Has(row.Windows[right].Place(s.hash)) {
 			right, isException, own = hint(s.generation%placement.MostGenerations), true, own|mixed
 		}
-		if _, had := h.get(kinHash(row, s.hash)); isException || had {
-			h.put(kinHash(row, s.hash), right)
+		if _, had := h.get(kinHash(row.ID.Tenant, s.hash)); isException || had {
+			h.put(kinHash(row.ID.Tenant, s.hash), right)
 		}
 	}
-	h.put(targetHash(row, target), own)
+	h.put(targetHash(row.ID.Tenant, target), own)
 }

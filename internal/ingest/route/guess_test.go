@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 
@@ -69,12 +70,19 @@ func newFleet(t testing.TB, memory int64, targets, perTarget, strayOneIn int) *f
 // scrape sends each target's series in runs of some length, and returns how many had to be sought.
 func (f *fleet) scrape(run int) (sought int) {
 	for first := 0; first < len(f.series); first += run {
-		g, _ := f.router.Guesser("", f.layout)
-		g.Begin(f.series[first].target, f.series[first].Labels)
+		var g Guesser
+		var places []topology.Hash
+		var unguessed uint64
 		var lost []*Series
-		for i := first; i < first+run; i++ {
-			if place, guessed := g.Place(f.series[i].hash); !guessed || !f.series[i].Permit.To.Hashes.Has(place) {
-				lost = append(lost, &f.series[i])
+		for _, s := range f.series[first:][:run] {
+			places = append(places, s.hash)
+		}
+		if g.Reset(f.router, "", f.layout) && g.Begin(f.series[first].target, f.series[first].Labels) {
+			unguessed = g.Place(places)
+		}
+		for i, place := range places {
+			if s := &f.series[first+i]; unguessed&(1<<i) != 0 || !s.Permit.To.Hashes.Has(place) {
+				lost = append(lost, s)
 			}
 		}
 		if sought += len(lost); len(lost) > 0 {
@@ -126,6 +134,25 @@ func TestATargetWhoseSeriesAreAllNewTakesNoHint(t *testing.T) {
 	require.Equal(t, len(f.series), f.scrape(20))
 }
 
+func TestARulerPlacesAsItsWindowDoes(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 832))
+	for ranges := range 70 {
+		bounds := make([]topology.Hash, 2*ranges)
+		for i := range bounds {
+			bounds[i] = topology.Hash(random.Uint64())
+		}
+		slices.Sort(bounds)
+		var w placement.Window
+		for pair := range slices.Chunk(bounds, 2) {
+			w = append(w, topology.Range{First: pair[0], Last: pair[1]})
+		}
+		ruler, _ := rulerOf(w, make([]mark, 3))
+		for _, hash := range append(bounds, 0, math.MaxUint64) {
+			require.Equal(t, w.Place(hash), ruler.place(hash))
+		}
+	}
+}
+
 func TestABatchCarriesTheOldestOfItsPermits(t *testing.T) {
 	id := placement.Key{Job: "api"}.ID()
 	short := &placement.Row{ID: id, Windows: []placement.Window{nil}}
@@ -145,7 +172,7 @@ func TestABatchCarriesTheOldestOfItsPermits(t *testing.T) {
 func BenchmarkGuess(b *testing.B) {
 	for _, strayOneIn := range []int{0, 20, 1} {
 		b.Run(fmt.Sprint("strays=1/", strayOneIn), func(b *testing.B) {
-			const run = 20
+			const run, runs = 20, 100
 			f := newFleet(b, 16<<30, 20_000, 200, strayOneIn)
 			f.scrape(run)
 			hashes, firsts := make([]topology.Hash, 0, len(f.series)), make([]Series, 0, len(f.series)/run)
@@ -155,12 +182,17 @@ func BenchmarkGuess(b *testing.B) {
 					hashes = append(hashes, s.hash)
 				}
 			}
+			var g Guesser
 			for b.Loop() {
-				g, _ := f.router.Guesser("", f.layout)
-				for n := range firsts {
-					g.Begin(firsts[n].target, firsts[n].Labels)
-					for _, hash := range hashes[n*run:][:run] {
-						g.Place(hash)
+				for request := 0; request < len(firsts); request += runs {
+					g.Reset(f.router, "", f.layout)
+					for n := request; n < request+runs; n++ {
+						g.Foresee(firsts[n].target)
+					}
+					for n := request; n < request+runs; n++ {
+						places := [run]topology.Hash(hashes[n*run:])
+						g.Begin(firsts[n].target, firsts[n].Labels)
+						g.Place(places[:])
 					}
 				}
 			}

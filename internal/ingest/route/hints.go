@@ -3,8 +3,10 @@ package route
 import (
 	"math/rand/v2"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
 // A hint names a generation of some row. It is kept for a target, or for kin that are an exception within their target.
@@ -30,9 +32,21 @@ type hintLine [16]atomic.Uint32
 
 const hintLineBytes = 64
 
+func newHints(bytes int64) hints {
+	h := make(hints, max(bytes/hintLineBytes, 1))
+	mapped.PreferHugePages(unsafe.Slice((*byte)(unsafe.Pointer(&h[0])), len(h)*hintLineBytes))
+	return h
+}
+
 // find returns the line of a hash, the slot at which its search begins, and what marks its entry, which is never 0.
 func (h hints) find(hash uint64) (line *hintLine, first, mark uint32) {
 	return &h[(hash>>32)*uint64(len(h))>>32], uint32(hash), max(uint32(hash)>>hintBits, 1)
+}
+
+// touch brings a hash's line into the processor's cache. Nothing waits for that.
+func (h hints) touch(hash uint64) {
+	line, _, _ := h.find(hash)
+	line[0].Load()
 }
 
 func (h hints) get(hash uint64) (_ hint, found bool) {

@@ -118,7 +118,7 @@ func (r *Router) hintsForWriting() hints {
 	if r.account == nil || r.account.Reserve(r.hintBytes) != nil {
 		return nil
 	}
-	made := make(hints, max(r.hintBytes/hintLineBytes, 1))
+	made := newHints(r.hintBytes)
 	r.hints.Store(&made)
 	return made
 }

@@ -288,7 +288,7 @@ func Allocate(size int) ([]byte, error) {
 		return nil, fmt.Errorf("allocate %d bytes: %w", size, err)
 	}
 	if size >= HugePage {
-		preferHugePages(b)
+		PreferHugePages(b)
 	}
 	// A page that is read before it is written faults twice, the second time
 	// interrupting every core that runs this process.

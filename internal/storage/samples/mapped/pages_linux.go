@@ -10,7 +10,8 @@ import (
 // populate waits for b to be read, and maps all of it. If it cannot, page faults will.
 func populate(b []byte) { _ = unix.Madvise(b, unix.MADV_POPULATE_READ) }
 
-func preferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // only a hint
+// PreferHugePages is for memory that is read at random.
+func PreferHugePages(b []byte) { _ = unix.Madvise(b, unix.MADV_HUGEPAGE) } // only a hint
 
 // residentPages returns a bit for each of up to askedPages that is all in the page cache. Asking is far cheaper than to populate what is there.
 func residentPages(b []byte) uint64 {

@@ -4,6 +4,6 @@ package mapped
 
 func populate([]byte) {}
 
-func preferHugePages([]byte) {}
+func PreferHugePages([]byte) {}
 
 func residentPages([]byte) uint64 { return 0 }
