@@ -31,6 +31,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -55,13 +56,13 @@ func TestRoutersAndShardsKeepKinTogether(t *testing.T) {
 	for seed := *windowFirstSeed; seed < *windowFirstSeed+*windowSeeds; seed++ {
 		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
-				c := startRouted(t, seed, []placement.Mode{placement.Windows, placement.Windows, placement.Hash}[seed%3])
-				if seed%2 == 0 {
+				c := startRouted(t, seed, 3, []placement.Mode{placement.Windows, placement.Windows, placement.Hash}[seed%3])
+				if c.limited.Store(seed%4 >= 2); seed%2 == 0 {
 					c.importHistory()
 					c.check()
 				}
 				during := []func(){c.addWindows, c.addWindows, c.addWindows, c.split, c.move, c.changeMode, c.restartNode}
-				between := []func(){func() {}, c.deleteSome, c.deleteSome, c.importHistory}
+				between := []func(){func() {}, c.deleteSome, c.deleteSome, c.importHistory, c.expire}
 				for range 6 {
 					c.race(during[c.IntN(len(during))])
 					between[c.IntN(len(between))]()
@@ -77,10 +78,11 @@ func TestRoutersAndShardsKeepKinTogether(t *testing.T) {
 type routed struct {
 	*storetest.Cluster
 	*rand.Rand
-	t      *testing.T
-	nodes  [3]atomic.Pointer[routedNode]
-	pods   int            // of each job, so far
-	behind sync.WaitGroup // the requests whose senders have given up
+	t       *testing.T
+	nodes   [3]atomic.Pointer[routedNode]
+	pods    int            // of each job, so far
+	limited atomic.Bool    // new series need grants
+	behind  sync.WaitGroup // the requests whose senders have given up
 
 	mu      sync.Mutex
 	written map[labels.Labels]map[int64]bool
@@ -100,15 +102,19 @@ type routedSample struct {
 	t      int64
 }
 
-func startRouted(t *testing.T, seed uint64, mode placement.Mode) *routed {
-	c := &routed{Cluster: storetest.StartPlacing(t, 3, mode), Rand: rand.New(rand.NewPCG(seed, 831)), t: t, written: map[labels.Labels]map[int64]bool{}}
-	for i := range c.nodes {
-		c.nodes[i].Store(c.startNode())
-		require.Eventually(t, c.node(i).Ready, time.Minute, 10*time.Millisecond)
-	}
+func startRouted(t *testing.T, seed uint64, stores int, mode placement.Mode) *routed {
+	c := &routed{Cluster: storetest.StartPlacing(t, stores, mode), Rand: rand.New(rand.NewPCG(seed, 831)), t: t, written: map[labels.Labels]map[int64]bool{}}
+	c.startNodes()
 	require.NoError(t, c.node(0).router.Admin().RaiseVersion(t.Context(), c.node(0).Watcher, version.V4))
 	time.Sleep(2 * time.Second)
 	return c
+}
+
+func (c *routed) startNodes() {
+	for i := range c.nodes {
+		c.nodes[i].Store(c.startNode())
+		require.Eventually(c.t, c.node(i).Ready, time.Minute, 10*time.Millisecond)
+	}
 }
 
 func (c *routed) node(i int) *routedNode { return c.nodes[i%len(c.nodes)].Load() }
@@ -125,7 +131,7 @@ func (c *routed) startNode() *routedNode {
 	require.NoError(c.t, err)
 	n.Node = query.New(query.Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), CacheBytes: 1 << 24, Now: time.Now})
 	n.router = ingest.New(ingest.Config{
-		Splits: n, Holders: n.Holders, Histories: n, Seal: n, Settings: n.Watcher.Settings, Peers: writes, HA: ha,
+		Splits: n, Holders: n.Holders, Histories: n, Seal: n, Tenants: generous{limits: &c.limited}, Settings: n.Watcher.Settings, Peers: writes, HA: ha,
 		Pool: pool, Logger: slog.New(slog.DiscardHandler), Registerer: n.metrics,
 	})
 	n.close = sync.OnceFunc(func() {
@@ -137,6 +143,21 @@ func (c *routed) startNode() *routedNode {
 	})
 	c.t.Cleanup(n.close)
 	return n
+}
+
+// generous are tenants with room for any series.
+type generous struct {
+	ingest.Tenants
+	limits *atomic.Bool
+}
+
+func (generous) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
+func (generous) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
+func (generous) RefundSamples(tenant.Scope, int)                       {}
+func (g generous) LimitsSeries(tenant.Scope) bool                      { return g.limits.Load() }
+
+func (generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Life) (ingest.Grant, error) {
+	return ingest.Grant{Denied: make([]bool, len(lives)), Settle: func() {}}, nil
 }
 
 type pausedConn struct {
@@ -151,9 +172,9 @@ func (c pausedConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-var routedJobs = []placement.Key{{Job: "api", Namespace: "prod"}, {Job: "api", Namespace: "test"}, {Job: "db"}, {Job: "no-instance"}, {Namespace: "prod"}}
+var routedJobs = []placement.Key{{Job: "api", Namespace: "prod"}, {Job: "api", Namespace: "test"}, {Job: "db"}, {Job: "pair"}, {Job: "no-instance"}, {Namespace: "prod"}}
 
-// scrape returns one sample of some of a pod's series. They come in threes that are kin, and some from both senders of a pair.
+// scrape returns one sample of some of a pod's series. They come in threes that are kin. Those of a pair need stand-ins.
 func (c *routed) scrape(job placement.Key, pod int, t int64) (all []routedSample) {
 	for id := range 12 {
 		for _, name := range []string{"errors", "requests", "latency"} {
@@ -161,6 +182,9 @@ func (c *routed) scrape(job placement.Key, pod int, t int64) (all []routedSample
 			b.Set("job", job.Job).Set("namespace", job.Namespace)
 			if job.Job != "no-instance" {
 				b.Set("instance", strconv.Itoa(pod))
+			}
+			if job.Job == "pair" {
+				b.Set("cluster", "one").Set("__replica__", []string{"a", "b"}[id%2]).Set("quantile", "1")
 			}
 			if c.IntN(3) > 0 {
 				all = append(all, routedSample{b.Labels(), t})
@@ -170,10 +194,20 @@ func (c *routed) scrape(job placement.Key, pod int, t int64) (all []routedSample
 	return all
 }
 
+func hasExemplar(series labels.Labels) bool {
+	return series.Get("__name__") == "latency" && series.Get("job") == "db"
+}
+
 func bodyOf(some []routedSample) []byte {
 	var request prompb.WriteRequest
 	for _, s := range some {
 		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(s.series, nil), Samples: []prompb.Sample{{Timestamp: s.t, Value: 1}}})
+	}
+	for _, s := range some {
+		if hasExemplar(s.series) { // It comes apart from its sample, as from Prometheus.
+			exemplar := prompb.Exemplar{Labels: []prompb.Label{{Name: "trace_id", Value: "1"}}, Timestamp: s.t}
+			request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(s.series, nil), Exemplars: []prompb.Exemplar{exemplar}})
+		}
 	}
 	message, _ := request.Marshal()
 	return snappy.Encode(nil, message)
@@ -232,7 +266,7 @@ func (c *routed) scatter(senders *sync.WaitGroup, t int64, backfill bool) {
 	var all []routedSample
 	c.pods += 2
 	for _, job := range routedJobs {
-		for pod := max(c.pods-8, 0); pod < c.pods; pod++ {
+		for pod := max(c.pods-8, 0); pod < c.pods && !(backfill && job.Job == "pair"); pod++ { // A backfill keeps no sender.
 			all = append(all, c.scrape(job, pod, t)...)
 		}
 	}
@@ -366,6 +400,46 @@ func (c *routed) deleteSome() {
 	}
 }
 
+// expire has some series pass retention, and go from the shards. The next senders write them again.
+func (c *routed) expire() {
+	c.t.Log("expire")
+	c.resumeNodes()
+	var old []routedSample
+	for _, job := range routedJobs[:2] {
+		old = append(old, c.scrape(job, c.pods+1, time.Now().Add(time.Hour-c.node(0).Watcher.Settings().Retention).UnixMilli())...)
+	}
+	c.send(old, 0, true)
+	for _, s := range old {
+		delete(c.written, s.series)
+	}
+	c.addWindows()
+	for i := range c.nodes {
+		c.node(i).close()
+	}
+	for range 3 {
+		for _, s := range c.Stores {
+			s.Stop()
+		}
+		time.Sleep(20 * time.Hour)
+		for i, s := range c.Stores {
+			c.Restart(c.t, i, s.Folder)
+		}
+		c.awaitStores()
+		time.Sleep(5 * time.Second)
+	}
+	c.startNodes()
+	for _, r := range c.Stores[0].Shards() {
+		require.Eventually(c.t, func() bool {
+			view := r.Samples().View()
+			defer view.Close()
+			return !slices.ContainsFunc(old, func(s routedSample) bool {
+				_, has := view.Lookup(new(samples.DigestOf(samples.AppendKey(nil, s.series))))
+				return has
+			})
+		}, time.Minute, time.Second)
+	}
+}
+
 func (c *routed) ask(text string) promql.Matrix {
 	now := time.Now().UnixMilli()
 	request := query.Request{Text: text, Start: now, End: now, Options: query.Options{Strong: true, NoStore: true}}
@@ -380,7 +454,7 @@ func (c *routed) ask(text string) promql.Matrix {
 
 func (c *routed) check() {
 	read := map[labels.Labels]map[int64]bool{}
-	for _, s := range c.ask(`{id!=""}[30d]`) {
+	for _, s := range slices.Concat(c.ask(`{id!="",job!="pair"}[30d]`), c.ask(`{id!="",__replica__=~"a|b"}[30d]`)) {
 		require.Nil(c.t, read[s.Metric], "%s is read twice", s.Metric)
 		read[s.Metric] = map[int64]bool{}
 		for _, p := range s.Floats {
@@ -391,7 +465,7 @@ func (c *routed) check() {
 	}
 	require.Len(c.t, slices.Collect(maps.Keys(read)), len(c.written))
 
-	homes := map[samples.Placed]int{}
+	homes, exemplars := map[samples.Placed]int{}, map[routedSample]bool{}
 	for _, r := range c.Stores[0].Shards() {
 		require.Eventually(c.t, func() bool { _, err := r.ReadIndex(c.t.Context()); return err == nil }, time.Minute, 10*time.Millisecond)
 		querier, err := r.Samples().Querier(math.MinInt64, math.MaxInt64)
@@ -406,5 +480,13 @@ func (c *routed) check() {
 		}
 		require.NoError(c.t, set.Err())
 		require.NoError(c.t, querier.Close())
+		for item := range r.Exemplars().All() {
+			exemplars[routedSample{samples.KeyLabels(item.Series), item.T}] = true
+		}
+	}
+	for series, times := range c.written {
+		for t := range times {
+			require.True(c.t, !hasExemplar(series) || exemplars[routedSample{series, t}], "%s has lost an exemplar", series)
+		}
 	}
 }

@@ -1,0 +1,134 @@
+package store_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+)
+
+func (n *routedNode) count(name string) (sum float64) {
+	families, _ := n.metrics.Gather()
+	for _, f := range families {
+		if f.GetName() == name {
+			for _, m := range f.Metric {
+				sum += m.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}
+
+func (c *routed) requireWritten(n *routedNode, some []routedSample) {
+	c.t.Helper()
+	reply := n.post(c.t.Context(), bodyOf(some), false)
+	require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
+	c.acknowledge(some, false)
+}
+
+// later returns the next sample of some series.
+func later(some []routedSample) (next []routedSample) {
+	for _, s := range some {
+		next = append(next, routedSample{s.series, s.t + 1})
+	}
+	return next
+}
+
+func TestANodeAsksWhereSeriesAreOnlyUntilItKnows(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startRouted(t, 0, 3, placement.Windows)
+		for range 3 {
+			c.race(c.addWindows)
+			c.resumeNodes()
+		}
+		var all []routedSample
+		for series := range c.written {
+			all = append(all, routedSample{series, time.Now().UnixMilli()})
+		}
+		cold := c.startNode()
+		scrape := func() (calls, resends float64) {
+			all = later(all)
+			for some := range slices.Chunk(all, 200) {
+				c.requireWritten(cold, some)
+			}
+			return cold.count("fanout_ingest_locate_calls_total"), cold.count("fanout_ingest_label_resends_total")
+		}
+		scrape()
+		calls, resends := scrape() // A target's first hint may not suit the series that came before it.
+		require.Positive(t, calls)
+		callsAfter, resendsAfter := scrape()
+		require.Equal(t, calls, callsAfter)
+		require.Equal(t, resends, resendsAfter)
+		c.check()
+	})
+}
+
+func TestAJobThatOutgrowsItsWindowIsRefusedNothing(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, job := startRouted(t, 0, 3, placement.Windows), placement.Key{Job: "api"}
+		began := time.Now()
+		c.requireWritten(c.node(0), c.scrape(job, 0, began.UnixMilli()))
+		require.Less(t, time.Since(began), 100*time.Millisecond, "a new job's first write")
+		first, _ := c.Stores[0].Shard(settings.DecidingShard).Table().Row(job.ID())
+		require.True(t, first.Narrow())
+
+		var burst []routedSample
+		for pod := range 400 {
+			burst = append(burst, c.scrape(job, pod, began.UnixMilli())...)
+		}
+		c.requireWritten(c.node(1), burst)
+		c.check()
+		last, _ := c.Stores[0].Shard(settings.DecidingShard).Table().Row(job.ID())
+		require.False(t, last.Narrow())
+	})
+}
+
+func TestKnownSeriesDoNotWaitForShardZero(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startRouted(t, 0, 6, placement.Windows)
+		deciders := c.Layout.Shards[settings.DecidingShard]
+		var known []routedSample
+		for i := 0; known == nil; i++ { // until a job is on the other triple
+			job := placement.Key{Job: fmt.Sprint("job-", i)}
+			some := c.scrape(job, 0, time.Now().UnixMilli())
+			c.requireWritten(c.node(0), some)
+			row, _ := c.Stores[0].Shard(settings.DecidingShard).Table().Row(job.ID())
+			if shard := c.node(0).Layout().Owner(row.Newest().Place(0)); !slices.Contains(deciders, c.Layout.Shards[shard][0]) {
+				known = some
+			}
+		}
+		stopped := map[int]string{}
+		for i, s := range c.Stores {
+			if slices.Contains(deciders[1:], c.Layout.Nodes[i].Name) {
+				stopped[i] = s.Folder
+				s.Stop()
+			}
+		}
+		time.Sleep(5 * time.Second)
+
+		began := time.Now()
+		known = later(known)
+		c.requireWritten(c.node(0), known)
+		require.Less(t, time.Since(began), 100*time.Millisecond)
+		known = later(known)
+		c.requireWritten(c.startNode(), known)
+
+		known = later(known)
+		reply := c.node(0).post(t.Context(), bodyOf(slices.Concat(c.scrape(placement.Key{Job: "new"}, 0, began.UnixMilli()), known)), false)
+		require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+		require.Contains(t, reply.Body.String(), "shard 0 has not said where new series go")
+		c.acknowledge(known, false) // They are stored all the same.
+		for i, folder := range stopped {
+			c.Restart(t, i, folder)
+		}
+		c.awaitStores()
+		c.check()
+	})
+}
