@@ -94,6 +94,7 @@ type routedNode struct {
 	router  *ingest.Router
 	metrics *prometheus.Registry
 	paused  atomic.Bool // nothing that it sends leaves
+	closed  atomic.Bool
 	close   func()
 }
 
@@ -124,7 +125,7 @@ func (c *routed) startNode() *routedNode {
 	writes := c.Peers("query-0")
 	writes.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		conn, err := c.Network.Dial(ctx, address)
-		return pausedConn{conn, &n.paused}, err
+		return pausedConn{conn, n}, err
 	}
 	require.NoError(c.t, writes.Version().Raise(version.V4))
 	ha, err := ingest.ParseHALabels(ingest.DefaultReplicaLabels, ingest.DefaultClusterLabels)
@@ -135,7 +136,7 @@ func (c *routed) startNode() *routedNode {
 		Pool: pool, Logger: slog.New(slog.DiscardHandler), Registerer: n.metrics,
 	})
 	n.close = sync.OnceFunc(func() {
-		n.paused.Store(false)
+		n.closed.Store(true)
 		n.router.Close()
 		n.Node.Close()
 		peers.Close()
@@ -162,11 +163,11 @@ func (generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Li
 
 type pausedConn struct {
 	net.Conn
-	paused *atomic.Bool
+	node *routedNode
 }
 
 func (c pausedConn) Write(b []byte) (int, error) {
-	for c.paused.Load() {
+	for c.node.paused.Load() && !c.node.closed.Load() {
 		time.Sleep(5 * time.Millisecond)
 	}
 	return c.Conn.Write(b)

@@ -68,7 +68,7 @@ type Router struct {
 func New(ctx context.Context, rows Rows, leaders *leader.Client, pool *budget.Pool, registerer prometheus.Registerer) *Router {
 	metrics := promauto.With(registerer)
 	return &Router{
-		rows: rows, leaders: leaders, ctx: ctx, hintBytes: pool.Size() / hintsShare, account: pool.Open(),
+		rows: rows, leaders: leaders, ctx: ctx, hintBytes: pool.Size() / hintsShare, account: pool.Lasting().Scope(),
 		sought: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_ingest_located_series_total", Help: "Series whose shard this node had to ask for, by whether one had them or their kin.",
 		}, []string{"found"}),
