@@ -74,7 +74,11 @@ func TestAJobThatOutgrowsItsWindowIsRefusedNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, job := startRouted(t, 0, 3, placement.Windows), placement.Key{Job: "api"}
 		began := time.Now()
-		c.requireWritten(c.node(0), c.scrape(job, 0, began.UnixMilli()))
+		var repeated []routedSample // The message names each series 200 times.
+		for some := c.scrape(job, 0, began.UnixMilli()-1000); len(repeated) < 200*len(some); some = later(some) {
+			repeated = append(repeated, some...)
+		}
+		c.requireWritten(c.node(0), repeated)
 		require.Less(t, time.Since(began), 100*time.Millisecond, "a new job's first write")
 		first, _ := c.Stores[0].Shard(settings.DecidingShard).Table().Row(job.ID())
 		require.True(t, first.Narrow())

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -53,6 +55,15 @@ func byKey(series []Series) (keys []*sought) {
 		k.series = append(k.series, s)
 	}
 	return keys
+}
+
+// distinct counts the key's series. A message may name one many times, as OTLP does for each point.
+func (k *sought) distinct() int64 {
+	seen := map[uint64]struct{}{}
+	for _, s := range k.series {
+		seen[xxhash.Sum64(s.Labels)] = struct{}{}
+	}
+	return int64(len(seen))
 }
 
 // Findings are what a search has learned beside places.
@@ -102,7 +113,7 @@ func (r *Router) open(ctx context.Context, keys []*sought) error {
 	table := r.rows.Table()
 	for _, k := range keys {
 		if id, _, known := rowOf(table, k.key); !known {
-			needs = append(needs, placement.Need{ID: id, Waiting: int64(len(k.series))})
+			needs = append(needs, placement.Need{ID: id, Waiting: k.distinct()})
 		}
 	}
 	if needs == nil {
@@ -151,7 +162,7 @@ func (r *Router) widen(ctx context.Context, keys []*sought, crowds Crowds) error
 	for _, k := range keys {
 		if isStuck(k) {
 			need := *crowds[k.key.ID()]
-			need.Waiting = int64(len(k.series))
+			need.Waiting = k.distinct()
 			needs = append(needs, need)
 		}
 	}
