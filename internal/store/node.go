@@ -69,6 +69,7 @@ type Node struct {
 	topology   atomic.Pointer[topology.Topology]
 	settings   settingsKeeper
 	splitter   splitter
+	catchers   catchers
 	placer     placer
 	purges     chan struct{} // see samples.Options
 	selections *scan.Selections
@@ -96,6 +97,8 @@ func Open(config Config) (*Node, error) {
 	n.topology.Store(config.Topology)
 	n.purges = make(chan struct{}, 1)
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
+	n.catchers.ctx, n.catchers.stop = context.WithCancel(context.Background())
+	n.catchers.shards = map[int]bool{}
 	marks := n.openMarks()
 	raft := replica.Config{
 		Name:       config.Name,
@@ -140,6 +143,7 @@ func Open(config Config) (*Node, error) {
 	n.config.Server.Handle(rulestore.Method, n.handleRuleGroups)
 	n.config.Server.Share(rulestore.Method)
 	n.startSplitter()
+	n.config.Server.Handle(methodCatchUp, n.handleCatchUp)
 	n.startPlacer()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	upgrade.ServePairs(config.Server, n.countPairs)
@@ -165,15 +169,16 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 				n.settings.check()
 			}
 		},
-		OnVersion: n.config.Peers.Version().Raise,
-		HeadBytes: func() int64 { return n.headShare(id) },
-		Memory:    n.heads,
-		Purges:    n.purges,
-		HA:        n.ha,
-		Logger:    n.config.Logger.With("shard", id),
-		Metrics:   n.metrics,
-		OnCorrupt: func(err error) { n.reportCorrupt(id, err) },
-		SetAside:  n.moveAside,
+		OnMustCatchUp: func() { n.catchUpIfLeading(id) },
+		OnVersion:     n.config.Peers.Version().Raise,
+		HeadBytes:     func() int64 { return n.headShare(id) },
+		Memory:        n.heads,
+		Purges:        n.purges,
+		HA:            n.ha,
+		Logger:        n.config.Logger.With("shard", id),
+		Metrics:       n.metrics,
+		OnCorrupt:     func(err error) { n.reportCorrupt(id, err) },
+		SetAside:      n.moveAside,
 
 		ExemplarMemory: n.exemplars,
 		IndexCache:     func() *index.Cache { return n.selections.Derived() },
@@ -213,6 +218,7 @@ func (n *Node) Close() error {
 	ctx, cancel := context.WithTimeout(context.Background(), handOverTimeout)
 	defer cancel()
 	n.splitter.close()
+	n.catchers.close()
 	n.placer.close()
 	n.settings.stop()
 	n.settings.running.Wait()
@@ -256,6 +262,18 @@ func (n *Node) Shard(id int) *shard.Replica {
 
 // serving returns the replica of a shard if it has caught up. It returns a value, since every read asks twice for each shard.
 func (n *Node) serving(id int) (shard.Replica, error) {
+	r, err := n.running(id)
+	if err != nil {
+		return r, err
+	}
+	if err := r.CatchingUp(); err != nil {
+		return shard.Replica{}, failure.New(failure.Unavailable, "%s is not serving shard %d: %w", n.config.Name, id, err)
+	}
+	return r, nil
+}
+
+// running is serving for a replica that has caught up with its log, whether or not its shard has with the others.
+func (n *Node) running(id int) (shard.Replica, error) {
 	group := n.raft.Group(id)
 	if group == nil {
 		return shard.Replica{}, failure.New(failure.Unavailable, "%s holds no replica of shard %d", n.config.Name, id)

@@ -99,14 +99,19 @@ func (n *Node) checkSettings(ctx context.Context) {
 	defer cancel()
 	var all sync.WaitGroup
 	for _, r := range n.ledShards() {
-		all.Go(func() {
-			own := r.Settings()
-			if decided, err := n.askDecided(ctx, own); err == nil && decided != own {
-				_, _ = r.ProposeSettings(ctx, decided) // or else the next poll brings the same doubt
-			}
-		})
+		all.Go(func() { _ = n.adoptDecided(ctx, r) }) // or else the next poll brings the same doubt
 	}
 	all.Wait()
+}
+
+// adoptDecided has a replica that leads commit the cluster's settings, unless it has them.
+func (n *Node) adoptDecided(ctx context.Context, r *shard.Replica) error {
+	own := r.Settings()
+	decided, err := n.askDecided(ctx, own)
+	if err == nil && decided != own {
+		_, err = r.ProposeSettings(ctx, decided)
+	}
+	return err
 }
 
 // A decision answers methodDecided: with the settings, or from a store that does not lead, with its guess of who does.
@@ -263,7 +268,7 @@ func (n *Node) handleExpiry(ctx context.Context, request []byte) ([]byte, error)
 
 // decide has the deciding shard, which this store must lead, commit what change makes of its settings.
 func (n *Node) decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
-	r, err := n.serving(settings.DecidingShard)
+	r, err := n.running(settings.DecidingShard)
 	if err != nil {
 		return settings.Settings{}, err
 	}
@@ -321,7 +326,7 @@ func (n *Node) firstSettings(id int) settings.Settings {
 // any change. Their version is 0 if there are none.
 func (n *Node) settingsInForce() settings.Settings {
 	replicas := n.Shards()
-	i := slices.IndexFunc(replicas, func(r *shard.Replica) bool { return r.Status().Serving })
+	i := slices.IndexFunc(replicas, func(r *shard.Replica) bool { return r.Status().Serving || r.Status().CatchingUp })
 	if i < 0 {
 		return settings.Settings{}
 	}

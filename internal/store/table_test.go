@@ -171,7 +171,8 @@ func TestAClientShowsWhatShardsKnowUntilAnotherEpoch(t *testing.T) {
 		require.Equal(t, longer[1], rowOf(t, client, needs[1]))
 
 		leading := slices.IndexFunc(c.Stores, func(s *storetest.Store) bool { return s.Shard(0).Status().Leader })
-		require.NoError(t, c.Stores[leading].Shard(0).TakeInRows(t.Context(), 7, longer[:1]))
+		deciding := c.Stores[leading].Shard(0)
+		require.NoError(t, deciding.ChangeTable(t.Context(), deciding.Table(), deciding.Table().With(longer[:1], placement.Terms{Epoch: 7})))
 		require.NoError(t, client.Ask(t.Context(), nil))
 		require.EqualValues(t, 7, client.Table().Epoch)
 		require.Equal(t, longer[0].Windows, rowOf(t, client, needs[0]).Windows)

@@ -106,18 +106,27 @@ func (n *Node) handleApplied(ctx context.Context, request []byte) ([]byte, error
 	if err := d.Finish(); err != nil {
 		return nil, err
 	}
-	r, err := n.serving(id)
+	holders, err := n.applied(ctx, id, index)
 	if err != nil {
 		return nil, err
 	}
+	return write.Confirm(holders), nil
+}
+
+// applied is write.Applied for this store's replica.
+func (n *Node) applied(ctx context.Context, id int, index uint64) (topology.Committed, error) {
+	r, err := n.serving(id)
+	if err != nil {
+		return topology.Committed{}, err
+	}
 	if err := r.WaitApplied(ctx, index); err != nil {
-		return nil, err
+		return topology.Committed{}, err
 	}
 	holders, err := awaitRemoval(ctx, &r)
 	if err != nil {
-		return nil, err
+		return topology.Committed{}, err
 	}
-	return write.Confirm(holders), n.feed.Announce(ctx)
+	return holders, n.feed.Announce(ctx)
 }
 
 // removalWait is ample for a store that is in reach to hear that it was dropped, and say so.

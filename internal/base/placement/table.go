@@ -195,18 +195,3 @@ func (t *Table) Apply(change *placementpb.Change) (*Table, error) {
 	p := change.Terms
 	return t.with(entries, Terms{p.GetEpoch(), p.GetRingFirst(), p.GetClosed(), p.GetClosedTenants()}, change.Through), nil
 }
-
-// TakeIn returns the table of a new epoch. It has each of some rows, as the shards hold them, unless its own extends that.
-// A table that has gone back may have forgotten that it was closed, so later rows begin with the whole ring.
-func (t *Table) TakeIn(epoch uint64, rows []*Row) *Table {
-	taken := map[ID]*Row{}
-	for _, row := range rows {
-		own, _ := t.Row(row.ID)
-		if own = cmp.Or(taken[row.ID], own); !own.Extends(row) && row.Generations() >= own.Generations() {
-			taken[row.ID] = &Row{ID: row.ID, Windows: row.Windows, Quota: 1} // The next new series has the quota set.
-		}
-	}
-	terms := t.Terms
-	terms.Epoch, terms.RingFirst = max(epoch, t.Epoch), true
-	return t.With(slices.SortedFunc(maps.Values(taken), func(a, b *Row) int { return a.ID.Compare(b.ID) }), terms)
-}

@@ -133,6 +133,7 @@ type Peer struct {
 	watched time.Duration // how much of that counts towards Lost
 
 	redialled bool // since the last Broke; mu guards it
+	hungUp    bool // the link ended by HangUp, so the next need not wait
 }
 
 // uptime starts at an hour, so that a reading of 0 is long ago and means never.
@@ -172,6 +173,7 @@ func (p *Peer) HangUp() {
 	defer l.mu.Unlock()
 	if len(l.waiting) == 0 {
 		l.fail(errors.New("the link was idle"))
+		p.hungUp = true
 		// The peer can no longer answer a ping that is on its way, so it owes none.
 		p.askedAt.Store(0)
 		p.health.Store(int32(Prompt))
@@ -183,8 +185,8 @@ func (p *Peer) HangUp() {
 func (p *Peer) connect() *link {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.link == nil || p.link.ctx.Err() != nil && p.link.age() > redialAfter {
-		p.redialled = p.link != nil
+	if p.link == nil || p.hungUp || p.link.ctx.Err() != nil && p.link.age() > redialAfter {
+		p.redialled, p.hungUp = p.link != nil, false
 		p.link = dial(p)
 	}
 	return p.link

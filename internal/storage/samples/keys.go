@@ -45,6 +45,19 @@ func (v *View) PlacementKeys() func(ID) placement.Key {
 	}
 }
 
+// Stored yields all series, in order.
+func (v *View) Stored() iter.Seq[ID] {
+	return func(yield func(ID) bool) {
+		for base, p := range v.spans.table.pages() {
+			for id := range members(base, p.alive.Load()) {
+				if id >= v.next || !yield(id) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Hashes yields, in order, the series from an id on, with their hashes.
 func (v *View) Hashes(from ID) iter.Seq2[ID, topology.Hash] {
 	return func(yield func(ID, topology.Hash) bool) {

@@ -67,10 +67,11 @@ type outcome struct {
 	edited             *rulestore.Reply
 	changedTable       bool
 	deleted            *deletion.Reply
+	tookStep           bool
 }
 
 func (a *entryWriter) run(encoded []byte) error {
-	if err := a.takeTerms(); err != nil {
+	if err := a.takeTerms(len(encoded) > 0); err != nil {
 		return err
 	}
 	a.takePulses()

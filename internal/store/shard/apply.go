@@ -23,7 +23,8 @@ func (m *Machine) header(origin write.Origin) header {
 		ids:      *m.shownIDs.Load(),
 		hash:     *m.shownHash.Load(),
 
-		storedRoom: m.storedRoom(),
+		storedRoom:      m.storedRoom(),
+		leaderConfirmed: m.confirmed.Load(),
 	}
 }
 
@@ -128,7 +129,11 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.applied, m.stamp, m.recovery = e.Index, e.Stamp, e.Recovery
 	m.wallOffset.Store(e.Wall - e.Stamp)
 	m.showSummary()
+	m.heardConfirmed = a.leaderConfirmed
 	m.showEntry(clockTrusted)
+	if m.config.OnMustCatchUp != nil && m.mustCatchUp() {
+		m.config.OnMustCatchUp()
+	}
 	m.showPolicy()
 	m.limiter.publish()
 	m.counts.publish()

@@ -53,9 +53,12 @@ type birth struct {
 }
 
 // takeTerms precedes an entry's records.
-func (a *entryWriter) takeTerms() (err error) {
+func (a *entryWriter) takeTerms(hasRecords bool) (err error) {
 	if a.terms, err = termsOf(a.Placement); err == nil {
 		a.fence.adopt(a.terms.epoch, a.terms.rows)
+	}
+	if hasRecords && a.stage() != Settled && a.usesRows() {
+		a.fence.writtenAt = a.index
 	}
 	return err
 }

@@ -17,9 +17,10 @@ const (
 	kindSamples entryKind = 0 // records to store; a tick has none. See admit.go
 	kindRulings entryKind = 2 // an ha.Request. See rulings.go
 
-	kindSplitComing entryKind = 3 // a shardpb.SplitComing. See split.go
-	kindRuleGroup   entryKind = 8 // a rulestore.Edit. See rulegroups.go
-	kindDeletion    entryKind = 9 // a shardpb.Deletion. See deletion.go
+	kindSplitComing entryKind = 3  // a shardpb.SplitComing. See split.go
+	kindRuleGroup   entryKind = 8  // a rulestore.Edit. See rulegroups.go
+	kindDeletion    entryKind = 9  // a shardpb.Deletion. See deletion.go
+	kindStep        entryKind = 12 // a shardpb.Step. See standing.go
 
 	kindTable entryKind = 20 // a placementpb.Change. See table.go
 )
@@ -33,6 +34,7 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindSplitComing: (*entryWriter).expectSplit,
 	kindRuleGroup:   (*entryWriter).editRuleGroup,
 	kindDeletion:    (*entryWriter).deleteSeries,
+	kindStep:        (*entryWriter).takeStep,
 
 	kindTable: (*entryWriter).changeTable,
 }

@@ -218,16 +218,20 @@ func (a *entryWriter) deleteSeries(body []byte) error {
 		a.beginPurge()
 		return nil
 	}
-	ids := a.noteDeleted(&proposed)
+	a.eraseSeries(&proposed)
+	return nil
+}
+
+func (a *entryWriter) eraseSeries(proposed *shardpb.Deletion) {
+	ids := a.noteDeleted(proposed)
 	if ids.Len() == 0 {
-		return nil
+		return
 	}
 	a.awaitFlush() // as for a split
 	for _, p := range parts {
 		p.erase(a, ids)
 	}
 	a.recount()
-	return nil
 }
 
 // noteDeleted returns the series that a deletion still covers, and notes all their time as changed.

@@ -29,8 +29,9 @@ type header struct {
 
 	storedRoom int64 // how many stored series the leader has memory for
 
-	findings []uint64 // a finding for each record that has labels, or none if all are foundNothing
-	handover bool     // the records are another shard's, which had kin of this one's: see catchup.go
+	findings        []uint64 // a finding for each record that has labels, or none if all are foundNothing
+	handover        bool     // the records are another shard's, which had kin of this one's: see handover.go
+	leaderConfirmed bool     // see Machine.unconfirmed
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -56,6 +57,7 @@ func (h header) encode(e *wire.Encoder) {
 		Placement:    h.Placement,
 		Findings:     h.findings,
 		Handover:     h.handover,
+		Confirmed:    h.leaderConfirmed,
 	})
 }
 
@@ -88,6 +90,8 @@ func decodeHeader(d *wire.Decoder) header {
 		storedRoom: p.StoredRoom,
 		findings:   p.Findings,
 		handover:   p.Handover,
+
+		leaderConfirmed: p.Confirmed,
 	}
 }
 

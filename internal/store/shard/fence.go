@@ -38,6 +38,13 @@ func (m *Machine) usesRows() bool {
 	return m.settings.HasRows || m.fence.epoch > 0 || len(m.fence.rows) > 0
 }
 
+// latestEpoch is for any goroutine.
+func (f *fence) latestEpoch() uint64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.epoch
+}
+
 func (f *fence) bytes() int64 { return f.rowBytes + f.graveBytes }
 
 func bytesOf(row *placement.Row) (bytes int64) {
@@ -166,7 +173,7 @@ type fencePart struct{ outlivesBackups }
 func (p fencePart) reset(m *Machine) { _ = p.load(m, &shardpb.State{}) } // which cannot fail
 
 func (fencePart) save(m *Machine, s *shardpb.State) {
-	if f := &m.fence; f.epoch > 0 || f.bytes() > 0 {
+	if f := &m.fence; f.epoch > 0 || f.bytes() > 0 || f.hasRowsIn != 0 || f.writtenAt != 0 {
 		s.Fence = &shardpb.Fence{Epoch: f.epoch, Rows: protoOf(f.rows), Graves: gravesProto(f.graves), Standing: f.standing.proto()}
 	}
 }

@@ -76,6 +76,17 @@ func (f *fence) follow(seal int64) {
 	}
 }
 
+// dropGraves takes some hashes out of the graves.
+func (f *fence) dropGraves(list []*shardpb.Grave) {
+	dropped := map[family]bool{}
+	for _, g := range list {
+		for _, hash := range hashesOf(g.Hashes) {
+			dropped[family{placement.IDOf(g.Key), hash}] = true
+		}
+	}
+	f.setGraves(f.gravesWith(func(key placement.ID, _ int64, hash topology.Hash) bool { return !dropped[family{key, hash}] }))
+}
+
 // gravesOfHalf returns those that the child of a birth gets, or else those that stay. A grave goes where its series would have.
 func (m *Machine) gravesOfHalf(b topology.Birth, child bool) map[placement.ID][]grave {
 	return m.fence.gravesWith(func(key placement.ID, _ int64, hash topology.Hash) bool {
@@ -85,7 +96,7 @@ func (m *Machine) gravesOfHalf(b topology.Birth, child bool) map[placement.ID][]
 
 // digGraves precedes the erasure of some series. A cluster without rows may be about to get some, but is spared large deletions' graves.
 func (a *entryWriter) digGraves(ids *index.Set) {
-	if a.version < version.V4 || a.kind != kindDeletion || !a.usesRows() && ids.Len() > mostTombstones[ofSeries] {
+	if a.version < version.V4 || a.kind == kindStep || !a.usesRows() && ids.Len() > mostTombstones[ofSeries] {
 		return
 	}
 	view := a.db.View()

@@ -6,9 +6,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // Locate says which of some series have kin on the shard. It first commits the question's rows and epoch, if they are news.
@@ -72,7 +74,7 @@ func (m *Machine) locate(q *write.LocateQuestion) (*write.LocateAnswer, error) {
 		return &write.LocateAnswer{Fence: ahead}, nil
 	}
 	if m.shown.Load().stage != Settled { // The question itself may have told it of rows.
-		return nil, failure.New(failure.Unavailable, "shard %d: %s", m.config.Shard, catchingUp)
+		return nil, failure.New(failure.Unavailable, "shard %d: %w", m.config.Shard, errCatchingUp)
 	}
 	present, err := m.findKin(q.Keys)
 	return &write.LocateAnswer{Present: present, Stamp: m.shown.Load().stamp, DeletedAt: m.lastDeletion.Load().stamp}, err
@@ -96,22 +98,51 @@ func (f *fence) aheadOf(q *write.LocateQuestion) *write.Fence {
 
 // findKin says of each hash whether the shard has a series or a grave with it.
 func (m *Machine) findKin(keys []*write.Sought) (present []bool, err error) {
-	next := m.shownIDs.Load().next
-	view := m.indexView() // before the graves are read, since a deletion digs those first
+	view, err := m.wholeView() // before the graves are read, since a deletion digs those first
+	if err != nil {
+		return nil, err
+	}
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	if view.Generation().Next < next {
-		return nil, errReplaced
-	}
+	unnamed := findWithoutJobs(view, keys)
 	for _, sought := range keys {
 		key, hashes := placement.IDOf(sought.Row.GetId()), hashesOf(sought.Hashes)
 		kin := view.FindKin(key, string(sought.Job), hashes)
 		m.fence.mu.RLock()
 		for _, hash := range hashes {
 			_, has := kin[hash]
-			present = append(present, has || m.fence.hasGrave(key, hash))
+			present = append(present, has || unnamed[family{key, hash}] || m.fence.hasGrave(key, hash))
 		}
 		m.fence.mu.RUnlock()
 	}
 	return present, view.Verify()
+}
+
+// findWithoutJobs looks at every series, if some asker knows only the ID of a key. That is so of a grave.
+func findWithoutJobs(view *samples.View, keys []*write.Sought) (found map[family]bool) {
+	found, sought := map[family]bool{}, map[topology.Hash]bool{}
+	for _, s := range keys {
+		for i := 0; len(s.Job) == 0 && i < len(s.Hashes); i++ {
+			sought[topology.Hash(s.Hashes[i])] = true
+		}
+	}
+	if len(sought) > 0 {
+		keyOf := view.PlacementKeys()
+		for id, hash := range view.Hashes(0) {
+			if sought[hash] {
+				found[family{keyOf(id).ID(), hash}] = true
+			}
+		}
+	}
+	return found
+}
+
+// wholeView is indexView for a caller that goes by which series are missing.
+func (m *Machine) wholeView() (*samples.View, error) {
+	next, view := m.shownIDs.Load().next, m.indexView()
+	if view.Generation().Next < next {
+		view.Close()
+		return nil, errReplaced
+	}
+	return view, nil
 }

@@ -39,10 +39,12 @@ type Config struct {
 	Settings   func() settings.Settings
 	OnSettings func(settings.Settings)     // the shard has adopted or loaded these
 	OnVersion  func(version.Cluster) error // the shard is about to go by this version, unless that fails
-	HeadBytes  func() int64                // see samples.Options
-	Memory     *budget.Share               // see samples.Options
-	Purges     chan struct{}               // see samples.Options
-	HA         *budget.Share               // the memory for the state of HA groups
+	// OnMustCatchUp may be nil. It follows each entry while Replica.MustCatchUp holds, and must not block.
+	OnMustCatchUp func()
+	HeadBytes     func() int64  // see samples.Options
+	Memory        *budget.Share // see samples.Options
+	Purges        chan struct{} // see samples.Options
+	HA            *budget.Share // the memory for the state of HA groups
 	// ExemplarMemory is charged for the exemplars, which are limited to an eighth of HeadBytes.
 	ExemplarMemory *budget.Share
 	// IndexCache may be nil. It returns the cache for the tables by which a leader finds kin.
@@ -116,6 +118,11 @@ type Machine struct {
 	tombstones      tombstones // only the goroutine that applies entries uses them
 	recentDeletions recentDeletions
 	recentRefusals  recentRefusals
+
+	// A replica is confirmed once it, or a leader that it follows, has found that the shard has not gone back unawares.
+	// Until then it is unconfirmed if it has loaded a state with rows. These are no part of the state: see catchup.go.
+	confirmed, unconfirmed atomic.Bool
+	heardConfirmed         bool // by the last entry
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 

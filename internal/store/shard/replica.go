@@ -37,6 +37,8 @@ type Status struct {
 	Hindsight int64 // see feed.Progress
 	Settled   int64 // likewise
 	Now       int64 // the shard's clock
+	// CatchingUp says that it would be Serving, had it not gone back. While Unconfirmed, it takes writes and answers no read. See catchup.go.
+	CatchingUp, Unconfirmed bool
 	Policy
 	Hashes
 }

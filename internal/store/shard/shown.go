@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"cmp"
+
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -14,7 +16,9 @@ type shownEntry struct {
 	settled      int64
 	owned        Hashes
 	stage        Stage
-	closed       bool // it is not settled, and knows of rows
+	usesRows     bool
+	closed       bool // it is not settled, and uses rows
+	confirmed    bool // its leader was
 	clockTrusted bool // its leader trusted the clock that stamped it; false after a checkpoint is loaded
 
 	// While the DB has these contents, the entry before is shown in this one's place: see showEntryWith.
@@ -26,7 +30,7 @@ func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
 	reach, stage := m.reachBack.Load(), m.fence.stageIn(m.recovery)
 	return &shownEntry{
 		index: m.applied, stamp: m.stamp, recovery: m.recovery, owned: m.owned, clockTrusted: clockTrusted,
-		stage: stage, closed: stage != Settled && m.usesRows(),
+		stage: stage, usesRows: m.usesRows(), closed: stage != Settled && m.usesRows(), confirmed: m.heardConfirmed,
 		seal: m.seal.through, final: reach.final(m.seal.through), settled: reach.final(m.settling.settled(m.seal.through)),
 	}
 }
@@ -56,5 +60,15 @@ func (m *Machine) status(group replica.Status) Status {
 	if group.Serving && shown.index > group.Applied {
 		group.Applied, group.SafeTime = shown.index, shown.stamp
 	}
-	return Status{Status: group, Seal: shown.seal, Hindsight: shown.seal - shown.final, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
+	if group.Serving && shown.confirmed && !m.confirmed.Load() { // so the entry is from after this process began
+		m.confirm()
+	}
+	closed, unconfirmed := group.Serving && shown.closed, m.unconfirmed.Load()
+	switch {
+	case closed:
+		group.Serving, group.Problem = false, cmp.Or(group.Problem, errCatchingUp.Error())
+	case group.Serving && unconfirmed:
+		group.Risk = cmp.Or(group.Risk, whyUnconfirmed)
+	}
+	return Status{Status: group, CatchingUp: closed, Unconfirmed: unconfirmed, Seal: shown.seal, Hindsight: shown.seal - shown.final, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
 }

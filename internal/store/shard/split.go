@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -27,6 +28,9 @@ func (r *Replica) Split(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	m := r.machine
+	if r.Status().Unconfirmed { // No other shard could tell a child that it has gone back.
+		return false, errors.New(whyUnconfirmed)
+	}
 	warning, err := r.propose(ctx, m.command(kindSplitComing, &shardpb.SplitComing{From: uint64(next.From)}))
 	if err != nil {
 		return false, err
@@ -119,6 +123,10 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 
 // carryOnFrom gives a child what its parent knows beside its state. Without that, the split would look like an outage.
 func (m *Machine) carryOnFrom(parent *Machine) {
+	if !parent.unconfirmed.Load() {
+		m.unconfirmed.Store(false)
+	}
+	m.confirmed.Store(parent.confirmed.Load())
 	m.news.add(parent.news.get())
 	m.uptime.Store(parent.uptime.Load())
 	m.written.Store(parent.written.Load())

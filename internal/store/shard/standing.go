@@ -1,9 +1,16 @@
 package shard
 
 import (
+	"context"
+	"errors"
 	"maps"
+	"math"
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -19,7 +26,18 @@ const (
 	Unchecked       // it has the cluster's rows and settings, but another shard may have kin of its series
 )
 
-const catchingUp = "it has gone back to an earlier state, and is comparing its series with the other shards'"
+var errCatchingUp = errors.New("it has gone back to an earlier state, and needs the other shards' leaders to compare its series with theirs")
+
+const whyUnconfirmed = "all its replicas have restarted, so it answers reads only once it has heard from shard 0, and that from every shard"
+
+// doubted is in place of a history once the shard has learned that it may have gone back, though its log does not say so.
+const doubted = math.MaxUint64
+
+// confirm ends the replica's doubt, for as long as the process runs: see catchup.go.
+func (m *Machine) confirm() {
+	m.confirmed.Store(true)
+	m.unconfirmed.Store(false)
+}
 
 // standing is the part of the fence that says so. Each of its first two fields names a history by its replica.Entry.Recovery.
 type standing struct {
@@ -54,4 +72,69 @@ func standingOf(p *shardpb.Standing) standing {
 		s.rejoined[int(r.Shard)] = r.Recovery
 	}
 	return s
+}
+
+// takeStep applies a step of catching up.
+func (a *entryWriter) takeStep(body []byte) error {
+	var step shardpb.Step
+	if err := wire.Unmarshal(body, &step); err != nil {
+		return err
+	}
+	rows, err := rowsOf(step.Rows)
+	if err != nil {
+		return err
+	}
+	if len(rows) > 0 { // They may give series other places than a coming split has found.
+		a.awaitFlush()
+		a.upper.Store(nil)
+	}
+	if !a.fence.takeStep(&step, rows, a.inRecovery) {
+		return nil
+	}
+	if y := step.Yield; y != nil {
+		a.eraseSeries(y.Series)
+		a.fence.dropGraves(y.Graves)
+	}
+	a.tookStep = true
+	return nil
+}
+
+// takeStep does all of a step but its Yield, and reports whether the step still holds.
+func (f *fence) takeStep(step *shardpb.Step, rows map[placement.ID]*placement.Row, recovery uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.epoch = max(f.epoch, step.Epoch)
+	if r := step.Rejoined; r != nil {
+		f.rejoined[int(r.Shard)] = r.Recovery
+	}
+	if step.Doubt {
+		f.hasRowsIn, f.checkedIn = doubted, doubted
+	}
+	if step.Recovery != recovery || (step.HasRows || step.Yield != nil) && f.writtenAt > step.ReadAt {
+		return false
+	}
+	for key, row := range rows {
+		if !f.rows[key].Extends(row) {
+			f.put(row)
+		}
+	}
+	if step.HasRows {
+		f.hasRowsIn = recovery
+	}
+	if step.Checked && f.hasRowsIn == recovery {
+		f.checkedIn = recovery
+	}
+	return true
+}
+
+// commitStep fails unless the step takes full effect.
+func (r *Replica) commitStep(ctx context.Context, hashes topology.Range, step *shardpb.Step) error {
+	if err := r.checkV4(); err != nil {
+		return err
+	}
+	result, err := r.propose(ctx, r.machine.commandFor(hashes, kindStep, step))
+	if err == nil && !result.tookStep {
+		return failure.New(failure.Unavailable, "shard %d has changed meanwhile", r.ID)
+	}
+	return err
 }

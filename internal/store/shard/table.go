@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
@@ -31,19 +30,6 @@ func (r *Replica) ChangeTable(ctx context.Context, t, next *placement.Table) err
 		return failure.New(failure.Unavailable, "shard %d: %w", r.ID, placement.ErrOtherPosition)
 	}
 	return err
-}
-
-// TakeInRows is Table.TakeIn for the deciding shard's. The table has the new epoch only once it has all of the rows.
-func (r *Replica) TakeInRows(ctx context.Context, epoch uint64, rows []*placement.Row) error {
-	const rowsAtOnce = 2000
-	for some := range slices.Chunk(rows, rowsAtOnce) {
-		t := r.Table()
-		if err := r.ChangeTable(ctx, t, t.TakeIn(t.Epoch, some)); err != nil {
-			return err
-		}
-	}
-	t := r.Table()
-	return r.ChangeTable(ctx, t, t.TakeIn(epoch, nil))
 }
 
 func (a *entryWriter) changeTable(body []byte) error {

@@ -178,7 +178,7 @@ func (part tombstonesPart) load(m *Machine, s *shardpb.State) error {
 }
 
 func (tombstonesPart) erase(a *entryWriter, ids *index.Set) {
-	if a.version < version.V4 {
+	if a.version < version.V4 || a.kind == kindStep { // which only moves them
 		return
 	}
 	ts, view, names := &a.tombstones, a.db.View(), a.db.Names()

@@ -46,6 +46,7 @@ type Header struct {
 	Placement     *write.Placement       `protobuf:"bytes,40,opt,name=placement,proto3" json:"placement,omitempty"`       // likewise
 	Findings      []uint64               `protobuf:"varint,41,rep,packed,name=findings,proto3" json:"findings,omitempty"` // likewise
 	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`        // likewise
+	Confirmed     bool                   `protobuf:"varint,43,opt,name=confirmed,proto3" json:"confirmed,omitempty"`      // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -209,6 +210,13 @@ func (x *Header) GetFindings() []uint64 {
 func (x *Header) GetHandover() bool {
 	if x != nil {
 		return x.Handover
+	}
+	return false
+}
+
+func (x *Header) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
 	}
 	return false
 }
@@ -490,7 +498,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xb3\x05\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xd1\x05\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -514,7 +522,8 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\texemplars\x18\x1e \x01(\v2\x16.fanout.exemplars.ListR\texemplars\x125\n" +
 	"\tplacement\x18( \x01(\v2\x17.fanout.write.PlacementR\tplacement\x12\x1a\n" +
 	"\bfindings\x18) \x03(\x04R\bfindings\x12\x1a\n" +
-	"\bhandover\x18* \x01(\bR\bhandover\"1\n" +
+	"\bhandover\x18* \x01(\bR\bhandover\x12\x1c\n" +
+	"\tconfirmed\x18+ \x01(\bR\tconfirmed\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
