@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -381,6 +382,24 @@ func TestARecoveredShardWaitsForTheShardsThatMayHaveItsSeries(t *testing.T) {
 		require.ErrorContains(t, c.Stores[0].Ready(), "shard 1 on store-0: it has gone back")
 		c.requireNoDoubles()
 		require.NoError(t, store.Recover(t.Context(), old, 0))
+		require.Equal(t, map[string][]int64{string(pod("a", 1)): {2, 4}}, c.stored())
+	})
+}
+
+func TestTheDecidingShardNoticesThatAllItsDisksHaveGoneBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, old := startPlaced(t), map[int]string{}
+		c.replace(func(i int) string {
+			old[i] = t.TempDir()
+			require.NoError(t, os.CopyFS(old[i], os.DirFS(c.Stores[i].Folder)))
+			return c.Stores[i].Folder
+		}, lowStores...)
+		c.moveTo(4)
+		c.load(pod("a", 1), 2)
+
+		c.replace(func(i int) string { return old[i] }, lowStores...)
+		c.moveTo(5)
+		c.load(pod("a", 1), 4)
 		require.Equal(t, map[string][]int64{string(pod("a", 1)): {2, 4}}, c.stored())
 	})
 }

@@ -90,5 +90,8 @@ func (r *Replica) answerCheck(from *shardpb.Rejoined, answer *shardpb.Answer) er
 	if recovery, has := f.rejoined[int(from.GetShard())]; has {
 		answer.Rejoined = &recovery
 	}
+	if from.GetShard() == settings.DecidingShard {
+		answer.Epoch, answer.Claims = f.epoch, &shardpb.Claims{Rows: protoOf(f.rows)}
+	}
 	return nil
 }

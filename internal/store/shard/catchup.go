@@ -149,7 +149,7 @@ func (c *catcher) check(ctx context.Context) error {
 	errOtherHistory := errors.New("the shard has had another history")
 	ask := func(shard int) error {
 		answer, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Check{}})
-		if err == nil && answer.Rejoined != nil && *answer.Rejoined != c.began.recovery {
+		if err == nil && (answer.Rejoined != nil && *answer.Rejoined != c.began.recovery || c.ID == settings.DecidingShard && c.hasForgotten(answer)) {
 			return errOtherHistory
 		}
 		return err
@@ -164,6 +164,17 @@ func (c *catcher) check(ctx context.Context) error {
 		return err
 	}
 	return c.step(ctx, &shardpb.Step{Doubt: true})
+}
+
+// hasForgotten reports whether another shard has a row or an epoch that the deciding one lacks, as after all its disks have gone back.
+func (c *catcher) hasForgotten(answer *shardpb.Answer) bool {
+	rows, err := rowsOf(answer.Claims.GetRows())
+	forgotten, t := err != nil || answer.Epoch > c.machine.fence.latestEpoch(), c.Table()
+	for key, row := range rows {
+		own, _ := t.Row(key)
+		forgotten = forgotten || !own.Extends(row)
+	}
+	return forgotten && Stage(answer.Stage) != Behind // which may have anything, and is about to say so
 }
 
 // rejoin is the first step of any shard but the deciding one.

@@ -381,7 +381,7 @@ func (x *Handover) GetRecords() []byte {
 	return nil
 }
 
-// Check asks in which history the caller was last heard to go back.
+// Check asks in which history the caller was last heard to go back. The deciding shard is also told the rows and the epoch.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
