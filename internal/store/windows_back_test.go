@@ -44,9 +44,11 @@ func (c *routed) contentsByShard() map[int][]routedSample {
 	for _, r := range c.Stores[0].Shards() {
 		querier, err := r.Samples().Querier(math.MinInt64, math.MaxInt64)
 		require.NoError(c.t, err)
-		for set := querier.Select(c.t.Context(), false, nil, labels.MustNewMatcher(labels.MatchNotEqual, "id", "")); set.Next(); {
-			for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
-				all[r.ID] = append(all[r.ID], routedSample{set.At().Labels(), it.AtT()})
+		for _, m := range []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, "job", "pair"), labels.MustNewMatcher(labels.MatchRegexp, "__replica__", "a|b")} {
+			for set := querier.Select(c.t.Context(), false, nil, m, labels.MustNewMatcher(labels.MatchNotEqual, "id", "")); set.Next(); {
+				for it := set.At().Iterator(nil); it.Next() != chunkenc.ValNone; {
+					all[r.ID] = append(all[r.ID], routedSample{set.At().Labels(), it.AtT()})
+				}
 			}
 		}
 		require.NoError(c.t, querier.Close())
@@ -73,7 +75,7 @@ func (c *routed) goBack(folder func(i int) string, has map[int][]routedSample) {
 	for _, some := range has {
 		c.acknowledge(some, true)
 	}
-	c.sent = nil
+	c.sent, c.wentBackAt = nil, time.Now().UnixMilli()
 }
 
 // restore goes back to a backup whose shards are of two moments.

@@ -3,6 +3,7 @@ package shard
 import (
 	"runtime/debug"
 	"slices"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -113,10 +114,10 @@ type told struct {
 	crowded bool
 }
 
-// newcomers are the records of one key that an entry names by labels.
+// newcomers are the series of one key that an entry names by labels.
 type newcomers struct {
 	job    string
-	places []int // among the entry's findings
+	places []int // of each one's first record, among the entry's findings
 	hashes []topology.Hash
 }
 
@@ -129,8 +130,8 @@ func (m *Machine) screen(entry []byte, handover bool) (_ []byte, _ grants, err e
 	if err != nil {
 		return nil, nil, err
 	}
-	byKey, labelled := newcomersIn(d.B)
-	h.findings, h.handover = make([]uint64, labelled), handover
+	byKey, firsts := newcomersIn(d.B)
+	h.findings, h.handover = make([]uint64, len(firsts)), handover
 
 	owned, view := m.shown.Load().owned.Range, m.indexView()
 	defer view.Close()
@@ -173,37 +174,47 @@ func (m *Machine) screen(entry []byte, handover bool) (_ []byte, _ grants, err e
 	if err := view.Verify(); err != nil {
 		return nil, nil, err
 	}
+	for i, first := range firsts {
+		h.findings[i] = h.findings[first]
+	}
 	if !slices.ContainsFunc(h.findings, func(f uint64) bool { return finding(f) != foundNothing }) && !handover {
 		return entry, granted, nil
 	}
-	e := wire.Encoder{B: make([]byte, 0, len(entry)+4*labelled)}
+	e := wire.Encoder{B: make([]byte, 0, len(entry)+4*len(firsts))}
 	h.encode(&e)
 	return append(e.B, d.B...), granted, nil
 }
 
-// newcomersIn also counts the records that have labels, with a job or without.
-func newcomersIn(records []byte) (byKey map[placement.ID]*newcomers, labelled int) {
+// newcomersIn also numbers the records that have labels, with a job or without, and says which is the first of each one's series.
+func newcomersIn(records []byte) (byKey map[placement.ID]*newcomers, firsts []int) {
 	byKey = map[placement.ID]*newcomers{}
+	seen := map[string]int{}
 	reader := write.NewRecordReader(records)
 	defer reader.Release()
 	for some := reader.Next(); len(some) > 0; some = reader.Next() {
 		for i := range some {
-			if some[i].Labels == nil {
+			labels := some[i].Labels
+			if labels == nil {
 				continue
 			}
-			if p := samples.PlacedOf(some[i].Labels); p.Key.Job != "" {
+			if first, isRepeat := seen[string(labels)]; isRepeat {
+				firsts = append(firsts, first)
+				continue
+			}
+			first := len(firsts)
+			seen[unsafe.String(unsafe.SliceData(labels), len(labels))], firsts = first, append(firsts, first)
+			if p := samples.PlacedOf(labels); p.Key.Job != "" {
 				key := p.Key.ID()
 				n := byKey[key]
 				if n == nil {
 					n = &newcomers{job: p.Key.Job}
 					byKey[key] = n
 				}
-				n.places, n.hashes = append(n.places, labelled), append(n.hashes, p.Hash)
+				n.places, n.hashes = append(n.places, first), append(n.hashes, p.Hash)
 			}
-			labelled++
 		}
 	}
-	return byKey, labelled
+	return byKey, firsts
 }
 
 // indexView returns a view that keeps its tables of hashes in the store's cache.

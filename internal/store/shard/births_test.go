@@ -3,6 +3,7 @@ package shard
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -215,6 +216,13 @@ func TestAQuotaCountsWhatIsInFlightAndSparesKin(t *testing.T) {
 	require.Empty(t, l.counts.all(l.Machine))
 	require.Equal(t, map[write.Reason]int(nil), l.place(by(row), l.pods(0, 4)...), "idle series come back")
 	require.Equal(t, map[write.Reason]int{write.Crowded: 4}, l.place(by(row), l.pods(30, 40)...))
+}
+
+func TestASeriesThatABatchNamesOftenCountsOnce(t *testing.T) {
+	l, row := newPlacing(t, lowerHalf), apiRow(here)
+	row.Quota = 3
+	require.Equal(t, map[write.Reason]int{write.Crowded: 5}, l.place(by(row), slices.Repeat(l.pods(0, 4), 5)...))
+	require.EqualValues(t, 3, l.db.Count(samples.StoredSeries))
 }
 
 func TestAnImportCountsAgainstAQuotaWhileItGoesOn(t *testing.T) {
