@@ -386,18 +386,47 @@ func TestARecoveredShardWaitsForTheShardsThatMayHaveItsSeries(t *testing.T) {
 	})
 }
 
-func TestTheDecidingShardNoticesThatAllItsDisksHaveGoneBack(t *testing.T) {
+// copyFolders stops some stores for a moment.
+func (c *placed) copyFolders(stores ...int) func(int) string {
+	old := map[int]string{}
+	c.replace(func(i int) string {
+		old[i] = c.t.TempDir()
+		require.NoError(c.t, os.CopyFS(old[i], os.DirFS(c.Stores[i].Folder)))
+		return c.Stores[i].Folder
+	}, stores...)
+	return func(i int) string { return old[i] }
+}
+
+func TestAShardNoticesThatAllItsDisksLackADeletion(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, to int
+		stores   []int
+	}{"an ordinary one": {4, 1, highStores}, "the deciding one": {0, 4, lowStores}, "one on its stores": {2, 4, lowStores}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startPlaced(t)
+				c.moveTo(test.from)
+				c.load(pod("a", 1), 2)
+				c.moveTo(test.to)
+				old := c.copyFolders(test.stores...)
+				c.delete("a")
+				c.load(pod("a", 1), 4)
+
+				c.replace(old, test.stores...)
+				require.Equal(t, map[string][]int64{string(pod("a", 1)): {2, 4}}, c.stored())
+			})
+		})
+	}
+}
+
+func TestTheDecidingShardNoticesThatAllItsDisksLackARow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c, old := startPlaced(t), map[int]string{}
-		c.replace(func(i int) string {
-			old[i] = t.TempDir()
-			require.NoError(t, os.CopyFS(old[i], os.DirFS(c.Stores[i].Folder)))
-			return c.Stores[i].Folder
-		}, lowStores...)
+		c := startPlaced(t)
+		old := c.copyFolders(lowStores...)
 		c.moveTo(4)
 		c.load(pod("a", 1), 2)
 
-		c.replace(func(i int) string { return old[i] }, lowStores...)
+		c.replace(old, lowStores...)
 		c.moveTo(5)
 		c.load(pod("a", 1), 4)
 		require.Equal(t, map[string][]int64{string(pod("a", 1)): {2, 4}}, c.stored())
@@ -409,6 +438,7 @@ func TestARestartOfAllStoresRaisesNoEpoch(t *testing.T) {
 		c := startPlaced(t)
 		c.moveTo(4)
 		c.load(pod("a", 1), 2)
+		c.delete("a")
 		c.replace(func(i int) string { return c.Stores[i].Folder }, 0, 1, 2, 3, 4, 5)
 		require.Zero(t, c.owner(0).Table().Epoch)
 

@@ -30,6 +30,8 @@ func (r *Replica) Answer(ctx context.Context, call *shardpb.Call) (*shardpb.Answ
 		}
 	case *shardpb.Call_Handover:
 		answer.Index, err = r.takeOver(ctx, hashes, q.Handover.GetRecords())
+	case *shardpb.Call_Tell:
+		err = r.note(ctx, &shardpb.Step{Heard: call.From})
 	case *shardpb.Call_Check:
 		err = r.answerCheck(call.From, answer)
 	default:
@@ -40,6 +42,13 @@ func (r *Replica) Answer(ctx context.Context, call *shardpb.Call) (*shardpb.Answ
 	}
 	answer.Births, answer.Stage = r.Status().Hashes.proto(), uint32(r.machine.shown.Load().stage)
 	return answer, r.unavailableIfDamaged(err)
+}
+
+// note commits a step on another shard's behalf.
+func (r *Replica) note(ctx context.Context, step *shardpb.Step) error {
+	shown := r.machine.shown.Load()
+	step.Recovery = shown.recovery
+	return r.commitStep(ctx, shown.owned.Range, step)
 }
 
 // checkDecides fails unless the shard has a table that others can go by.
@@ -55,8 +64,7 @@ func (r *Replica) answerRejoin(ctx context.Context, call *shardpb.Call, claims *
 		return err
 	}
 	answer.Epoch = r.nextEpoch(call.Epoch)
-	shown := r.machine.shown.Load()
-	if err := r.commitStep(ctx, shown.owned.Range, &shardpb.Step{Epoch: answer.Epoch, Rejoined: call.From, Recovery: shown.recovery}); err != nil {
+	if err := r.note(ctx, &shardpb.Step{Epoch: answer.Epoch, Heard: call.From}); err != nil {
 		return err
 	}
 	if err := r.checkDecides(); err != nil { // That entry may have been the first to tell it of rows.
@@ -69,8 +77,7 @@ func (r *Replica) answerRejoin(ctx context.Context, call *shardpb.Call, claims *
 
 func (r *Replica) answerGather(ctx context.Context, call *shardpb.Call, q *shardpb.Gather, answer *shardpb.Answer) (err error) {
 	m := r.machine
-	shown := m.shown.Load()
-	if err := r.commitStep(ctx, shown.owned.Range, &shardpb.Step{Epoch: call.Epoch, Rejoined: call.From, Doubt: q.GetDoubt(), Recovery: shown.recovery}); err != nil {
+	if err := r.note(ctx, &shardpb.Step{Epoch: call.Epoch, Heard: call.From, Doubt: q.GetDoubt()}); err != nil {
 		return err
 	}
 	answer.Epoch = m.fence.latestEpoch()
@@ -78,7 +85,7 @@ func (r *Replica) answerGather(ctx context.Context, call *shardpb.Call, q *shard
 	return err
 }
 
-func (r *Replica) answerCheck(from *shardpb.Rejoined, answer *shardpb.Answer) error {
+func (r *Replica) answerCheck(from *shardpb.Progress, answer *shardpb.Answer) error {
 	if r.ID == settings.DecidingShard {
 		if err := r.checkDecides(); err != nil {
 			return err
@@ -87,8 +94,8 @@ func (r *Replica) answerCheck(from *shardpb.Rejoined, answer *shardpb.Answer) er
 	f := &r.machine.fence
 	f.mu.RLock()
 	defer f.mu.RUnlock()
-	if recovery, has := f.rejoined[int(from.GetShard())]; has {
-		answer.Rejoined = &recovery
+	if heard, has := f.heard[int(from.GetShard())]; has {
+		answer.Heard = heard.proto(int(from.GetShard()))
 	}
 	if from.GetShard() == settings.DecidingShard {
 		answer.Epoch, answer.Claims = f.epoch, &shardpb.Claims{Rows: protoOf(f.rows)}

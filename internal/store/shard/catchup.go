@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
-	"runtime/debug"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/placement/placementpb"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -26,8 +24,8 @@ import (
 //  2. It asks the other candidates of each of its series for kin, and each first adopts the epoch. Where there are
 //     some, it hands its own series over to that shard, and then drops them: see handover.go.
 //
-// A shard whose folders from before a restore are put back cannot tell by itself. So after all its replicas have restarted, it
-// answers no read until it has asked whether it was last heard to go back in another history.
+// A shard whose folders are all replaced by older ones, as when a restore is undone, cannot tell by itself. So it tells its
+// *keepers* of each new history and each deletion. After all its replicas have restarted, it answers no read until it has asked them.
 
 // A Cluster is how a leader reaches the other shards.
 type Cluster interface {
@@ -51,7 +49,7 @@ func (r *Replica) MustCatchUp() bool { return r.machine.mustCatchUp() }
 
 func (m *Machine) mustCatchUp() bool {
 	shown := m.shown.Load()
-	return shown.closed || shown.usesRows && !m.confirmed.Load()
+	return shown.closed || shown.usesRows && (!m.confirmed.Load() || m.toldDeletion.Load() != m.latestDeletion())
 }
 
 // CatchingUp returns nil unless the shard has gone back, and has yet to catch up.
@@ -68,7 +66,8 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		return errors.New("the replica does not lead yet")
 	}
 	c := &catcher{Replica: r, Cluster: cluster, began: r.machine.shown.Load(), layout: topology.FirstLayout(cluster.FirstShards())}
-	if c.began.stage == Settled {
+	c.own = progress{c.began.recovery, r.machine.latestDeletion()}
+	if c.began.stage == Settled && !r.machine.confirmed.Load() {
 		if err := c.check(ctx); err != nil {
 			return err
 		}
@@ -92,7 +91,17 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		}
 		r.machine.config.Logger.Info("the shard has caught up with the placement of series", "seriesHandedOver", c.handedOver)
 	}
-	return nil
+	if r.machine.toldDeletion.Load() == c.own.deletedAt {
+		return nil
+	}
+	err := c.everyKeeper(func(shard int) error {
+		_, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Tell{}})
+		return err
+	})
+	if err == nil {
+		r.machine.toldDeletion.Store(c.own.deletedAt)
+	}
+	return err
 }
 
 // A catcher makes one attempt.
@@ -100,6 +109,7 @@ type catcher struct {
 	*Replica
 	Cluster
 	began      *shownEntry
+	own        progress
 	handedOver int
 
 	mu     sync.Mutex
@@ -113,7 +123,7 @@ func (c *catcher) step(ctx context.Context, step *shardpb.Step) error {
 
 // call also learns of the shard's splits.
 func (c *catcher) call(ctx context.Context, shard int, call *shardpb.Call) (*shardpb.Answer, error) {
-	call.Shard, call.From = uint32(shard), &shardpb.Rejoined{Shard: uint32(c.ID), Recovery: c.began.recovery}
+	call.Shard, call.From = uint32(shard), c.own.proto(c.ID)
 	answer, err := c.Call(ctx, call)
 	if err != nil {
 		return nil, fmt.Errorf("asking shard %d: %w", shard, err)
@@ -143,27 +153,37 @@ func (c *catcher) everyOther(do func(shard int) error) error {
 	return nil
 }
 
-// check has the shard catch up if another has heard of a history that this one knows nothing of. The deciding shard hears
-// of the others' histories, and they all hear of its own, since those that share its stores may have gone back with it.
-func (c *catcher) check(ctx context.Context) error {
-	errOtherHistory := errors.New("the shard has had another history")
-	ask := func(shard int) error {
-		answer, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Check{}})
-		if err == nil && (answer.Rejoined != nil && *answer.Rejoined != c.began.recovery || c.ID == settings.DecidingShard && c.hasForgotten(answer)) {
-			return errOtherHistory
-		}
-		return err
-	}
-	var err error
+// everyKeeper does some work for the deciding shard. That shard's own keepers are all the others.
+func (c *catcher) everyKeeper(do func(shard int) error) error {
 	if c.ID == settings.DecidingShard {
-		err = c.everyOther(ask)
-	} else {
-		err = ask(settings.DecidingShard)
+		return c.everyOther(do)
 	}
-	if err != errOtherHistory {
-		return err
+	return do(settings.DecidingShard)
+}
+
+// check has the shard catch up if a keeper has heard of a history or a deletion that the shard knows nothing of.
+func (c *catcher) check(ctx context.Context) error {
+	errGoneBack := errors.New("the shard has gone back")
+	var untold atomic.Bool
+	err := c.everyKeeper(func(shard int) error {
+		answer, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Check{}})
+		switch heard := answer.GetHeard(); {
+		case err != nil:
+			return err
+		case heard != nil && (heard.Recovery != c.own.recovery || heard.DeletedAt > c.own.deletedAt), c.ID == settings.DecidingShard && c.hasForgotten(answer):
+			return errGoneBack
+		case heard.GetDeletedAt() < c.own.deletedAt:
+			untold.Store(true)
+		}
+		return nil
+	})
+	switch {
+	case err == errGoneBack:
+		return c.step(ctx, &shardpb.Step{Doubt: true})
+	case err == nil && !untold.Load():
+		c.machine.toldDeletion.Store(c.own.deletedAt)
 	}
-	return c.step(ctx, &shardpb.Step{Doubt: true})
+	return err
 }
 
 // hasForgotten reports whether another shard has a row or an epoch that the deciding one lacks, as after all its disks have gone back.
@@ -254,86 +274,4 @@ func (c *catcher) gather(ctx context.Context) error {
 // nextEpoch goes by the clock where it can, since a query node may have an epoch that no shard remembers.
 func (r *Replica) nextEpoch(after uint64) uint64 {
 	return max(after+1, r.machine.fence.latestEpoch()+1, r.Table().Epoch+1, uint64(r.group.Now()))
-}
-
-// takeIn has the deciding shard's table cover some claims, and then gives it an epoch. Rows that differ begin as those in first do.
-func (r *Replica) takeIn(ctx context.Context, epoch uint64, first, others []*shardpb.Claims) error {
-	var claims []placement.Claim
-	for i, some := range slices.Concat(first, others) {
-		rows, err := rowsOf(some.GetRows())
-		if err != nil {
-			return err
-		}
-		for key, row := range rows {
-			claims = append(claims, placement.Claim{ID: key, Row: row, Leads: i < len(first)})
-		}
-		for _, key := range some.GetRowless() {
-			claims = append(claims, placement.Claim{ID: placement.IDOf(key)})
-		}
-	}
-	rows, ringFirst := r.Table().Covering(claims)
-	for {
-		t, some := r.Table(), rows[:min(len(rows), claimsAtOnce)]
-		terms := t.Terms
-		if rows = rows[len(some):]; len(rows) == 0 {
-			terms.Epoch, terms.RingFirst = max(t.Epoch, epoch), t.RingFirst || ringFirst
-		}
-		if err := r.ChangeTable(ctx, t, t.With(some, terms)); err != nil || len(rows) == 0 {
-			return err
-		}
-	}
-}
-
-// rowsFor returns a table's rows of the keys of some claims.
-func rowsFor(t *placement.Table, claims *shardpb.Claims) (rows []*placementpb.Row) {
-	keys := slices.Clone(claims.GetRowless())
-	for _, row := range claims.GetRows() {
-		keys = append(keys, row.Id)
-	}
-	for _, key := range keys {
-		if row, _ := t.Row(placement.IDOf(key)); row != nil {
-			rows = append(rows, row.Proto())
-		}
-	}
-	return rows
-}
-
-// claimsAfter returns a page of the shard's claims, and where the next begins, if there is one. It reads every series' key.
-func (m *Machine) claimsAfter(after *placementpb.ID) (_ *shardpb.Claims, moreAfter *placementpb.ID, err error) {
-	view, err := m.wholeView()
-	if err != nil {
-		return nil, nil, err
-	}
-	defer view.Close()
-	defer view.Catch(debug.SetPanicOnFault(true), &err)
-	rows, keyOf := map[placement.ID]*placement.Row{}, view.PlacementKeys()
-	var last placement.Key
-	for id := range view.Stored() {
-		if key := keyOf(id); key.Job != "" && key != last {
-			rows[key.ID()], last = nil, key
-		}
-	}
-	m.fence.mu.RLock()
-	for key := range m.fence.graves {
-		rows[key] = nil
-	}
-	maps.Copy(rows, m.fence.rows)
-	m.fence.mu.RUnlock()
-
-	keys, claims := slices.SortedFunc(maps.Keys(rows), placement.ID.Compare), new(shardpb.Claims)
-	if after != nil {
-		keys = slices.DeleteFunc(keys, func(key placement.ID) bool { return key.Compare(placement.IDOf(after)) <= 0 })
-	}
-	const rowlessPerRow = 64 // which take that much less room
-	for i, room := 0, claimsAtOnce*rowlessPerRow; i < len(keys); i++ {
-		if room <= 0 {
-			return claims, keys[i-1].Proto(), view.Verify()
-		}
-		if row := rows[keys[i]]; row != nil {
-			claims.Rows, room = append(claims.Rows, row.Proto()), room-rowlessPerRow
-		} else {
-			claims.Rowless, room = append(claims.Rowless, keys[i].Proto()), room-1
-		}
-	}
-	return claims, nil, view.Verify()
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
@@ -42,8 +43,34 @@ func (m *Machine) confirm() {
 // standing is the part of the fence that says so. Each of its first two fields names a history by its replica.Entry.Recovery.
 type standing struct {
 	hasRowsIn, checkedIn uint64
-	writtenAt            uint64         // the index of the last entry with records that came while the shard was not settled
-	rejoined             map[int]uint64 // the history in which each other shard has last told this one that it went back
+	writtenAt            uint64           // the index of the last entry with records that came while the shard was not settled
+	heard                map[int]progress // the last that each other shard has told this one
+	heardDeletion        int64            // the latest that any has ever told
+}
+
+// A progress is what a shard leaves with others, so that it can tell if all its disks have gone back.
+type progress struct {
+	recovery  uint64
+	deletedAt int64 // see Machine.latestDeletion
+}
+
+func (p progress) proto(shard int) *shardpb.Progress {
+	return &shardpb.Progress{Shard: uint32(shard), Recovery: p.recovery, DeletedAt: p.deletedAt}
+}
+
+// latestDeletion returns the stamp of the shard's last deletion. The deciding shard also counts those that it has
+// heard of, since the shards that share its stores may go back with it.
+func (m *Machine) latestDeletion() int64 {
+	m.fence.mu.RLock()
+	defer m.fence.mu.RUnlock()
+	if m.config.Shard == settings.DecidingShard {
+		return max(m.lastDeletion.Load().stamp, m.fence.heardDeletion)
+	}
+	return m.lastDeletion.Load().stamp
+}
+
+func (s *standing) hear(p *shardpb.Progress) {
+	s.heard[int(p.Shard)], s.heardDeletion = progress{p.Recovery, p.DeletedAt}, max(s.heardDeletion, p.DeletedAt)
 }
 
 func (s *standing) stageIn(recovery uint64) Stage {
@@ -59,17 +86,17 @@ func (s *standing) stageIn(recovery uint64) Stage {
 func (a *entryWriter) stage() Stage { return a.fence.stageIn(a.inRecovery) }
 
 func (s *standing) proto() *shardpb.Standing {
-	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt}
-	for _, shard := range slices.Sorted(maps.Keys(s.rejoined)) {
-		p.Rejoined = append(p.Rejoined, &shardpb.Rejoined{Shard: uint32(shard), Recovery: s.rejoined[shard]})
+	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt, HeardDeletion: s.heardDeletion}
+	for _, shard := range slices.Sorted(maps.Keys(s.heard)) {
+		p.Heard = append(p.Heard, s.heard[shard].proto(shard))
 	}
 	return p
 }
 
 func standingOf(p *shardpb.Standing) standing {
-	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), map[int]uint64{}}
-	for _, r := range p.GetRejoined() {
-		s.rejoined[int(r.Shard)] = r.Recovery
+	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), map[int]progress{}, p.GetHeardDeletion()}
+	for _, heard := range p.GetHeard() {
+		s.hear(heard)
 	}
 	return s
 }
@@ -104,8 +131,8 @@ func (f *fence) takeStep(step *shardpb.Step, rows map[placement.ID]*placement.Ro
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.epoch = max(f.epoch, step.Epoch)
-	if r := step.Rejoined; r != nil {
-		f.rejoined[int(r.Shard)] = r.Recovery
+	if step.Heard != nil {
+		f.hear(step.Heard)
 	}
 	if step.Doubt {
 		f.hasRowsIn, f.checkedIn = doubted, doubted

@@ -28,7 +28,7 @@ type Call struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Shard  uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Hashes *Range                 `protobuf:"bytes,2,opt,name=hashes,proto3" json:"hashes,omitempty"` // that the caller takes the shard to have, if that matters
-	From   *Rejoined              `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
+	From   *Progress              `protobuf:"bytes,3,opt,name=from,proto3" json:"from,omitempty"`
 	Epoch  uint64                 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"` // for the shard to adopt
 	// Types that are valid to be assigned to Question:
 	//
@@ -37,6 +37,7 @@ type Call struct {
 	//	*Call_Compare
 	//	*Call_Handover
 	//	*Call_Check
+	//	*Call_Tell
 	Question      isCall_Question `protobuf_oneof:"question"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -86,7 +87,7 @@ func (x *Call) GetHashes() *Range {
 	return nil
 }
 
-func (x *Call) GetFrom() *Rejoined {
+func (x *Call) GetFrom() *Progress {
 	if x != nil {
 		return x.From
 	}
@@ -152,6 +153,15 @@ func (x *Call) GetCheck() *Check {
 	return nil
 }
 
+func (x *Call) GetTell() *Tell {
+	if x != nil {
+		if x, ok := x.Question.(*Call_Tell); ok {
+			return x.Tell
+		}
+	}
+	return nil
+}
+
 type isCall_Question interface {
 	isCall_Question()
 }
@@ -176,6 +186,10 @@ type Call_Check struct {
 	Check *Check `protobuf:"bytes,9,opt,name=check,proto3,oneof"`
 }
 
+type Call_Tell struct {
+	Tell *Tell `protobuf:"bytes,10,opt,name=tell,proto3,oneof"`
+}
+
 func (*Call_Rejoin) isCall_Question() {}
 
 func (*Call_Gather) isCall_Question() {}
@@ -185,6 +199,8 @@ func (*Call_Compare) isCall_Question() {}
 func (*Call_Handover) isCall_Question() {}
 
 func (*Call_Check) isCall_Question() {}
+
+func (*Call_Tell) isCall_Question() {}
 
 // Claims say where a shard's series may have been placed.
 type Claims struct {
@@ -381,7 +397,44 @@ func (x *Handover) GetRecords() []byte {
 	return nil
 }
 
-// Check asks in which history the caller was last heard to go back. The deciding shard is also told the rows and the epoch.
+// Tell has the shard note the caller's progress.
+type Tell struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tell) Reset() {
+	*x = Tell{}
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tell) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tell) ProtoMessage() {}
+
+func (x *Tell) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tell.ProtoReflect.Descriptor instead.
+func (*Tell) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{5}
+}
+
+// Check asks what it has noted. The deciding shard is also told the rows and the epoch.
 type Check struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -390,7 +443,7 @@ type Check struct {
 
 func (x *Check) Reset() {
 	*x = Check{}
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +455,7 @@ func (x *Check) String() string {
 func (*Check) ProtoMessage() {}
 
 func (x *Check) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +468,7 @@ func (x *Check) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Check.ProtoReflect.Descriptor instead.
 func (*Check) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{6}
 }
 
 type Answer struct {
@@ -427,15 +480,15 @@ type Answer struct {
 	Claims        *Claims                `protobuf:"bytes,5,opt,name=claims,proto3" json:"claims,omitempty"`
 	MoreAfter     *placementpb.ID        `protobuf:"bytes,6,opt,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"` // if there is another page
 	Present       []bool                 `protobuf:"varint,7,rep,packed,name=present,proto3" json:"present,omitempty"`
-	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`             // of the entry of a handover
-	Rejoined      *uint64                `protobuf:"varint,9,opt,name=rejoined,proto3,oneof" json:"rejoined,omitempty"` // answers a Check, if the caller has ever gone back
+	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"` // of the entry of a handover
+	Heard         *Progress              `protobuf:"bytes,9,opt,name=heard,proto3" json:"heard,omitempty"`  // answers a Check, if the caller has ever told any
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -447,7 +500,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -460,7 +513,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Answer) GetBirths() []*Birth {
@@ -519,19 +572,19 @@ func (x *Answer) GetIndex() uint64 {
 	return 0
 }
 
-func (x *Answer) GetRejoined() uint64 {
-	if x != nil && x.Rejoined != nil {
-		return *x.Rejoined
+func (x *Answer) GetHeard() *Progress {
+	if x != nil {
+		return x.Heard
 	}
-	return 0
+	return nil
 }
 
 // A Step is the body of a log entry. Its fields take effect in this order.
 type Step struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Rejoined *Rejoined              `protobuf:"bytes,2,opt,name=rejoined,proto3" json:"rejoined,omitempty"`
-	Doubt    bool                   `protobuf:"varint,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Heard *Progress              `protobuf:"bytes,2,opt,name=heard,proto3" json:"heard,omitempty"`
+	Doubt bool                   `protobuf:"varint,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
 	// The rest does nothing in any other history than this.
 	Recovery      uint64             `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Rows          []*placementpb.Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`                       // the table's
@@ -545,7 +598,7 @@ type Step struct {
 
 func (x *Step) Reset() {
 	*x = Step{}
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +610,7 @@ func (x *Step) String() string {
 func (*Step) ProtoMessage() {}
 
 func (x *Step) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +623,7 @@ func (x *Step) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Step.ProtoReflect.Descriptor instead.
 func (*Step) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Step) GetEpoch() uint64 {
@@ -580,9 +633,9 @@ func (x *Step) GetEpoch() uint64 {
 	return 0
 }
 
-func (x *Step) GetRejoined() *Rejoined {
+func (x *Step) GetHeard() *Progress {
 	if x != nil {
-		return x.Rejoined
+		return x.Heard
 	}
 	return nil
 }
@@ -647,7 +700,7 @@ type Yield struct {
 
 func (x *Yield) Reset() {
 	*x = Yield{}
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +712,7 @@ func (x *Yield) String() string {
 func (*Yield) ProtoMessage() {}
 
 func (x *Yield) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_catchup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +725,7 @@ func (x *Yield) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Yield.ProtoReflect.Descriptor instead.
 func (*Yield) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Yield) GetSeries() *Deletion {
@@ -693,17 +746,19 @@ var File_internal_store_shard_shardpb_catchup_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"\n" +
-	"*internal/store/shard/shardpb/catchup.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a&internal/cluster/write/placement.proto\x1a(internal/store/shard/shardpb/entry.proto\x1a(internal/store/shard/shardpb/state.proto\"\x8d\x03\n" +
+	"*internal/store/shard/shardpb/catchup.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a&internal/cluster/write/placement.proto\x1a(internal/store/shard/shardpb/entry.proto\x1a(internal/store/shard/shardpb/state.proto\"\xb7\x03\n" +
 	"\x04Call\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12+\n" +
 	"\x06hashes\x18\x02 \x01(\v2\x13.fanout.shard.RangeR\x06hashes\x12*\n" +
-	"\x04from\x18\x03 \x01(\v2\x16.fanout.shard.RejoinedR\x04from\x12\x14\n" +
+	"\x04from\x18\x03 \x01(\v2\x16.fanout.shard.ProgressR\x04from\x12\x14\n" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12.\n" +
 	"\x06rejoin\x18\x05 \x01(\v2\x14.fanout.shard.ClaimsH\x00R\x06rejoin\x12.\n" +
 	"\x06gather\x18\x06 \x01(\v2\x14.fanout.shard.GatherH\x00R\x06gather\x121\n" +
 	"\acompare\x18\a \x01(\v2\x15.fanout.shard.CompareH\x00R\acompare\x124\n" +
 	"\bhandover\x18\b \x01(\v2\x16.fanout.shard.HandoverH\x00R\bhandover\x12+\n" +
-	"\x05check\x18\t \x01(\v2\x13.fanout.shard.CheckH\x00R\x05checkB\n" +
+	"\x05check\x18\t \x01(\v2\x13.fanout.shard.CheckH\x00R\x05check\x12(\n" +
+	"\x04tell\x18\n" +
+	" \x01(\v2\x12.fanout.shard.TellH\x00R\x04tellB\n" +
 	"\n" +
 	"\bquestion\"c\n" +
 	"\x06Claims\x12)\n" +
@@ -715,7 +770,8 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"\aCompare\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.fanout.write.SoughtR\x04keys\"$\n" +
 	"\bHandover\x12\x18\n" +
-	"\arecords\x18\x01 \x01(\fR\arecords\"\a\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords\"\x06\n" +
+	"\x04Tell\"\a\n" +
 	"\x05Check\"\xb8\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x06births\x18\x01 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12\x14\n" +
@@ -726,12 +782,11 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"\n" +
 	"more_after\x18\x06 \x01(\v2\x14.fanout.placement.IDR\tmoreAfter\x12\x18\n" +
 	"\apresent\x18\a \x03(\bR\apresent\x12\x14\n" +
-	"\x05index\x18\b \x01(\x04R\x05index\x12\x1f\n" +
-	"\brejoined\x18\t \x01(\x04H\x00R\brejoined\x88\x01\x01B\v\n" +
-	"\t_rejoined\"\xa6\x02\n" +
+	"\x05index\x18\b \x01(\x04R\x05index\x12,\n" +
+	"\x05heard\x18\t \x01(\v2\x16.fanout.shard.ProgressR\x05heard\"\xa0\x02\n" +
 	"\x04Step\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x122\n" +
-	"\brejoined\x18\x02 \x01(\v2\x16.fanout.shard.RejoinedR\brejoined\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
+	"\x05heard\x18\x02 \x01(\v2\x16.fanout.shard.ProgressR\x05heard\x12\x14\n" +
 	"\x05doubt\x18\x03 \x01(\bR\x05doubt\x12\x1a\n" +
 	"\brecovery\x18\x04 \x01(\x04R\brecovery\x12)\n" +
 	"\x04rows\x18\x05 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12\x19\n" +
@@ -755,51 +810,54 @@ func file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_catchup_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_store_shard_shardpb_catchup_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_internal_store_shard_shardpb_catchup_proto_goTypes = []any{
 	(*Call)(nil),            // 0: fanout.shard.Call
 	(*Claims)(nil),          // 1: fanout.shard.Claims
 	(*Gather)(nil),          // 2: fanout.shard.Gather
 	(*Compare)(nil),         // 3: fanout.shard.Compare
 	(*Handover)(nil),        // 4: fanout.shard.Handover
-	(*Check)(nil),           // 5: fanout.shard.Check
-	(*Answer)(nil),          // 6: fanout.shard.Answer
-	(*Step)(nil),            // 7: fanout.shard.Step
-	(*Yield)(nil),           // 8: fanout.shard.Yield
-	(*Range)(nil),           // 9: fanout.shard.Range
-	(*Rejoined)(nil),        // 10: fanout.shard.Rejoined
-	(*placementpb.Row)(nil), // 11: fanout.placement.Row
-	(*placementpb.ID)(nil),  // 12: fanout.placement.ID
-	(*write.Sought)(nil),    // 13: fanout.write.Sought
-	(*Birth)(nil),           // 14: fanout.shard.Birth
-	(*Deletion)(nil),        // 15: fanout.shard.Deletion
-	(*Grave)(nil),           // 16: fanout.shard.Grave
+	(*Tell)(nil),            // 5: fanout.shard.Tell
+	(*Check)(nil),           // 6: fanout.shard.Check
+	(*Answer)(nil),          // 7: fanout.shard.Answer
+	(*Step)(nil),            // 8: fanout.shard.Step
+	(*Yield)(nil),           // 9: fanout.shard.Yield
+	(*Range)(nil),           // 10: fanout.shard.Range
+	(*Progress)(nil),        // 11: fanout.shard.Progress
+	(*placementpb.Row)(nil), // 12: fanout.placement.Row
+	(*placementpb.ID)(nil),  // 13: fanout.placement.ID
+	(*write.Sought)(nil),    // 14: fanout.write.Sought
+	(*Birth)(nil),           // 15: fanout.shard.Birth
+	(*Deletion)(nil),        // 16: fanout.shard.Deletion
+	(*Grave)(nil),           // 17: fanout.shard.Grave
 }
 var file_internal_store_shard_shardpb_catchup_proto_depIdxs = []int32{
-	9,  // 0: fanout.shard.Call.hashes:type_name -> fanout.shard.Range
-	10, // 1: fanout.shard.Call.from:type_name -> fanout.shard.Rejoined
+	10, // 0: fanout.shard.Call.hashes:type_name -> fanout.shard.Range
+	11, // 1: fanout.shard.Call.from:type_name -> fanout.shard.Progress
 	1,  // 2: fanout.shard.Call.rejoin:type_name -> fanout.shard.Claims
 	2,  // 3: fanout.shard.Call.gather:type_name -> fanout.shard.Gather
 	3,  // 4: fanout.shard.Call.compare:type_name -> fanout.shard.Compare
 	4,  // 5: fanout.shard.Call.handover:type_name -> fanout.shard.Handover
-	5,  // 6: fanout.shard.Call.check:type_name -> fanout.shard.Check
-	11, // 7: fanout.shard.Claims.rows:type_name -> fanout.placement.Row
-	12, // 8: fanout.shard.Claims.rowless:type_name -> fanout.placement.ID
-	12, // 9: fanout.shard.Gather.after:type_name -> fanout.placement.ID
-	13, // 10: fanout.shard.Compare.keys:type_name -> fanout.write.Sought
-	14, // 11: fanout.shard.Answer.births:type_name -> fanout.shard.Birth
-	1,  // 12: fanout.shard.Answer.claims:type_name -> fanout.shard.Claims
-	12, // 13: fanout.shard.Answer.more_after:type_name -> fanout.placement.ID
-	10, // 14: fanout.shard.Step.rejoined:type_name -> fanout.shard.Rejoined
-	11, // 15: fanout.shard.Step.rows:type_name -> fanout.placement.Row
-	8,  // 16: fanout.shard.Step.yield:type_name -> fanout.shard.Yield
-	15, // 17: fanout.shard.Yield.series:type_name -> fanout.shard.Deletion
-	16, // 18: fanout.shard.Yield.graves:type_name -> fanout.shard.Grave
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 6: fanout.shard.Call.check:type_name -> fanout.shard.Check
+	5,  // 7: fanout.shard.Call.tell:type_name -> fanout.shard.Tell
+	12, // 8: fanout.shard.Claims.rows:type_name -> fanout.placement.Row
+	13, // 9: fanout.shard.Claims.rowless:type_name -> fanout.placement.ID
+	13, // 10: fanout.shard.Gather.after:type_name -> fanout.placement.ID
+	14, // 11: fanout.shard.Compare.keys:type_name -> fanout.write.Sought
+	15, // 12: fanout.shard.Answer.births:type_name -> fanout.shard.Birth
+	1,  // 13: fanout.shard.Answer.claims:type_name -> fanout.shard.Claims
+	13, // 14: fanout.shard.Answer.more_after:type_name -> fanout.placement.ID
+	11, // 15: fanout.shard.Answer.heard:type_name -> fanout.shard.Progress
+	11, // 16: fanout.shard.Step.heard:type_name -> fanout.shard.Progress
+	12, // 17: fanout.shard.Step.rows:type_name -> fanout.placement.Row
+	9,  // 18: fanout.shard.Step.yield:type_name -> fanout.shard.Yield
+	16, // 19: fanout.shard.Yield.series:type_name -> fanout.shard.Deletion
+	17, // 20: fanout.shard.Yield.graves:type_name -> fanout.shard.Grave
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_catchup_proto_init() }
@@ -815,15 +873,15 @@ func file_internal_store_shard_shardpb_catchup_proto_init() {
 		(*Call_Compare)(nil),
 		(*Call_Handover)(nil),
 		(*Call_Check)(nil),
+		(*Call_Tell)(nil),
 	}
-	file_internal_store_shard_shardpb_catchup_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_catchup_proto_rawDesc), len(file_internal_store_shard_shardpb_catchup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

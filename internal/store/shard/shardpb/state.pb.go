@@ -438,7 +438,8 @@ type Standing struct {
 	HasRowsIn     uint64                 `protobuf:"varint,1,opt,name=has_rows_in,json=hasRowsIn,proto3" json:"has_rows_in,omitempty"`
 	CheckedIn     uint64                 `protobuf:"varint,2,opt,name=checked_in,json=checkedIn,proto3" json:"checked_in,omitempty"`
 	WrittenAt     uint64                 `protobuf:"varint,3,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
-	Rejoined      []*Rejoined            `protobuf:"bytes,4,rep,name=rejoined,proto3" json:"rejoined,omitempty"`
+	Heard         []*Progress            `protobuf:"bytes,4,rep,name=heard,proto3" json:"heard,omitempty"`
+	HeardDeletion int64                  `protobuf:"varint,5,opt,name=heard_deletion,json=heardDeletion,proto3" json:"heard_deletion,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -494,35 +495,43 @@ func (x *Standing) GetWrittenAt() uint64 {
 	return 0
 }
 
-func (x *Standing) GetRejoined() []*Rejoined {
+func (x *Standing) GetHeard() []*Progress {
 	if x != nil {
-		return x.Rejoined
+		return x.Heard
 	}
 	return nil
 }
 
-type Rejoined struct {
+func (x *Standing) GetHeardDeletion() int64 {
+	if x != nil {
+		return x.HeardDeletion
+	}
+	return 0
+}
+
+type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
+	DeletedAt     int64                  `protobuf:"varint,3,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Rejoined) Reset() {
-	*x = Rejoined{}
+func (x *Progress) Reset() {
+	*x = Progress{}
 	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Rejoined) String() string {
+func (x *Progress) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Rejoined) ProtoMessage() {}
+func (*Progress) ProtoMessage() {}
 
-func (x *Rejoined) ProtoReflect() protoreflect.Message {
+func (x *Progress) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -534,21 +543,28 @@ func (x *Rejoined) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Rejoined.ProtoReflect.Descriptor instead.
-func (*Rejoined) Descriptor() ([]byte, []int) {
+// Deprecated: Use Progress.ProtoReflect.Descriptor instead.
+func (*Progress) Descriptor() ([]byte, []int) {
 	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
-func (x *Rejoined) GetShard() uint32 {
+func (x *Progress) GetShard() uint32 {
 	if x != nil {
 		return x.Shard
 	}
 	return 0
 }
 
-func (x *Rejoined) GetRecovery() uint64 {
+func (x *Progress) GetRecovery() uint64 {
 	if x != nil {
 		return x.Recovery
+	}
+	return 0
+}
+
+func (x *Progress) GetDeletedAt() int64 {
+	if x != nil {
+		return x.DeletedAt
 	}
 	return 0
 }
@@ -1744,17 +1760,20 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05Grave\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x03key\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\x9c\x01\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xbd\x01\n" +
 	"\bStanding\x12\x1e\n" +
 	"\vhas_rows_in\x18\x01 \x01(\x04R\thasRowsIn\x12\x1d\n" +
 	"\n" +
 	"checked_in\x18\x02 \x01(\x04R\tcheckedIn\x12\x1d\n" +
 	"\n" +
-	"written_at\x18\x03 \x01(\x04R\twrittenAt\x122\n" +
-	"\brejoined\x18\x04 \x03(\v2\x16.fanout.shard.RejoinedR\brejoined\"<\n" +
-	"\bRejoined\x12\x14\n" +
+	"written_at\x18\x03 \x01(\x04R\twrittenAt\x12,\n" +
+	"\x05heard\x18\x04 \x03(\v2\x16.fanout.shard.ProgressR\x05heard\x12%\n" +
+	"\x0eheard_deletion\x18\x05 \x01(\x03R\rheardDeletion\"[\n" +
+	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\brecovery\x18\x02 \x01(\x04R\brecovery\"P\n" +
+	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x1d\n" +
+	"\n" +
+	"deleted_at\x18\x03 \x01(\x03R\tdeletedAt\"P\n" +
 	"\n" +
 	"Tombstones\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
@@ -1867,7 +1886,7 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Fence)(nil),               // 1: fanout.shard.Fence
 	(*Grave)(nil),               // 2: fanout.shard.Grave
 	(*Standing)(nil),            // 3: fanout.shard.Standing
-	(*Rejoined)(nil),            // 4: fanout.shard.Rejoined
+	(*Progress)(nil),            // 4: fanout.shard.Progress
 	(*Tombstones)(nil),          // 5: fanout.shard.Tombstones
 	(*LastDeletion)(nil),        // 6: fanout.shard.LastDeletion
 	(*Birth)(nil),               // 7: fanout.shard.Birth
@@ -1923,7 +1942,7 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	2,  // 21: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
 	3,  // 22: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
 	30, // 23: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	4,  // 24: fanout.shard.Standing.rejoined:type_name -> fanout.shard.Rejoined
+	4,  // 24: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
 	31, // 25: fanout.shard.Birth.range:type_name -> fanout.shard.Range
 	12, // 26: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
 	15, // 27: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
