@@ -82,6 +82,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	e.Uint64(q.read.View.Histories)
 	e.Varint(int64(max(time.Until(q.read.Request.Deadline), 0)))
 	e.Int(q.node.queue.CoreWaiters())
+	q.read.View.Frontier.Ask(&e, owner.Name())
 	asked := monotonic.Now()
 	wait := q.waitsForOwner(ctx)
 	ctx, stop := q.whileWanted(ctx)
@@ -111,7 +112,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	defer q.read.Account.Release(int64(2 * len(reply)))
 	d := wire.NewDecoder(reply)
 	theirs := dispatch.DecodeStats(d)
-	q.read.View.Frontier.Add(feed.DecodeEnds(d))
+	q.read.View.Frontier.Hear(d, owner.Name())
 	value := cache.Value{Version: cache.DecodeVersion(d, asked), Table: steps.DecodeTable(d)}
 	if value.Grid != g {
 		d.Fail(wire.ErrMalformed)
@@ -162,7 +163,7 @@ func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply
 	d := wire.NewDecoder(body)
 	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
 	timeLeft := time.Duration(d.Varint()) // of the client that asked first; 0 for no limit
-	coreWaiters, message := d.Int(), new(querypb.Errand)
+	coreWaiters, frontier, message := d.Int(), feed.DecodeFrontierRequest(d), new(querypb.Errand)
 	d.Message(message)
 	if err := d.Finish(); err != nil {
 		return nil, err
@@ -204,7 +205,7 @@ func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply
 	e.Message(errand.takeBill())
 	stats.CachedSteps = part.CachedSteps
 	stats.Encode(&e)
-	q.read.View.Frontier.Ends().Encode(&e)
+	q.read.View.Frontier.Tell(&e, frontier)
 	part.Version.Encode(&e, n.View())
 	part.Table.Encode(&e)
 	return e.B, nil

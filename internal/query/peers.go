@@ -14,15 +14,20 @@ const probeEvery = 100 * time.Millisecond
 
 // SetTopology follows a new topology.
 func (n *Node) SetTopology(t *topology.Topology) {
-	n.topology.Store(t)
-	n.spent.fit(t)
+	n.keepTopology(t)
 	n.Watcher.SetTopology(t)
+}
+
+func (n *Node) keepTopology(t *topology.Topology) {
+	n.topology.Store(t)
+	n.queryNodes.Store(new(t.WithRole(topology.Query)))
+	n.spent.fit(t)
 }
 
 // others returns the other query nodes that are worth waiting for.
 func (n *Node) others() (peers []*transport.Peer) {
-	for _, other := range n.topology.Load().Nodes {
-		if other.Role != topology.Query || other.Name == n.config.Name {
+	for _, other := range *n.queryNodes.Load() {
+		if other.Name == n.config.Name {
 			continue
 		}
 		if peer := n.config.Peers.Get(other.Name); n.worthWaitingFor(peer) {

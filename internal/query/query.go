@@ -99,6 +99,7 @@ type Node struct {
 	repinned   prometheus.Counter
 	took       *prometheus.HistogramVec
 	topology   atomic.Pointer[topology.Topology]
+	queryNodes atomic.Pointer[[]topology.Node] // of that topology
 
 	errands         sync.Map // by their ids
 	chargeUnclaimed atomic.Pointer[func(running.Description, running.Cost)]
@@ -144,8 +145,7 @@ func New(config Config) *Node {
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout,
 	})
 	n.queue.PutOff = n.putOff
-	n.topology.Store(config.Topology)
-	n.spent.fit(config.Topology)
+	n.keepTopology(config.Topology)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.InTurn(feed.MemoryMethod)
 	config.Server.Handle(feed.RelayMethod, n.ServeRelay)

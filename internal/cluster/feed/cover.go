@@ -96,23 +96,27 @@ func (w *Watcher) Now(ctx context.Context) (time.Time, error) {
 func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 	for {
 		v, now := w.OwnView(), monotonic.Now()
-		var lost []int
-		heard := 0
-		for shard, holders := range v.All() {
-			switch {
-			case slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) && !h.leased.Add(-Lease).Before(since) }):
-				heard++
-			case !w.awaited(holders, since, now) && !v.awaitsSplit(shard, now) && !slices.ContainsFunc(holders, func(h Holder) bool { return h.serves(now) }):
-				lost = append(lost, shard)
+		if !now.Before(v.leased) {
+			if lost := w.lostIn(v, since, now); len(lost) > 0 {
+				return v.lost(lost, now)
 			}
+		} else if !v.leased.Add(-Lease).Before(since) {
+			return nil
 		}
-		if len(lost) > 0 {
-			return v.lost(lost, now)
-		}
-		if heard == v.Layout.Len() || !w.awaitView(ctx) {
+		if !w.awaitView(ctx) {
 			return nil
 		}
 	}
+}
+
+// lostIn returns the shards that no replica serves, and for which no report is worth waiting for.
+func (w *Watcher) lostIn(v *View, since, now time.Time) (lost []int) {
+	for shard, holders := range v.All() {
+		if !now.Before(lastLease(holders)) && !w.awaited(holders, since, now) && !v.awaitsSplit(shard, now) {
+			lost = append(lost, shard)
+		}
+	}
+	return lost
 }
 
 // awaitView sleeps until the view is worth another look, and reports whether ctx has lasted. Thousands

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -48,6 +49,26 @@ type Frontier struct {
 	mu    sync.Mutex
 	heard []Timeline
 	ahead [][]readEnd // by shard: one for each era that was read further than it was heard
+
+	now     bookmark
+	movedAt []uint64            // by shard: now.moves when it last moved
+	told    map[string]bookmark // by query node: how much of that node's frontier this one has
+}
+
+// A bookmark is a moment in the life of one Frontier.
+type bookmark struct{ frontier, moves uint64 }
+
+func (b bookmark) encode(e *wire.Encoder) {
+	e.Uint64(b.frontier)
+	e.Uvarint(b.moves)
+}
+
+func decodeBookmark(d *wire.Decoder) bookmark { return bookmark{d.Uint64(), d.Uvarint()} }
+
+// moved is for a caller that holds mu.
+func (f *Frontier) moved(shard int) {
+	f.now.moves++
+	f.movedAt[shard] = f.now.moves
 }
 
 type readEnd struct {
@@ -57,12 +78,15 @@ type readEnd struct {
 
 // NewFrontier begins with the timelines that have been heard.
 func NewFrontier(heard []Timeline) *Frontier {
-	return &Frontier{heard: slices.Clone(heard), ahead: make([][]readEnd, len(heard))}
+	return &Frontier{
+		heard: slices.Clone(heard), ahead: make([][]readEnd, len(heard)),
+		now: bookmark{frontier: rand.Uint64() | 1}, movedAt: make([]uint64, len(heard)), told: map[string]bookmark{},
+	}
 }
 
 func (f *Frontier) makeRoom(shard int) {
 	for len(f.heard) <= shard {
-		f.heard, f.ahead = append(f.heard, nil), append(f.ahead, nil)
+		f.heard, f.ahead, f.movedAt = append(f.heard, nil), append(f.ahead, nil), append(f.movedAt, 0)
 	}
 }
 
@@ -72,6 +96,7 @@ func (f *Frontier) inherit(b topology.Birth) {
 	defer f.mu.Unlock()
 	f.makeRoom(b.Child)
 	f.heard[b.Child] = f.heard[b.Parent]
+	f.moved(b.Child)
 }
 
 // Add takes note of how far a value has read. Call it before the value can be cached.
@@ -96,23 +121,72 @@ func (f *Frontier) Add(ends Ends) {
 			f.ahead[end.Shard] = append(ahead, readEnd{end.Era, now})
 		case end.Entries > ahead[i].Entries:
 			ahead[i] = readEnd{end.Era, now}
+		default:
+			continue
 		}
+		f.moved(end.Shard)
 	}
 }
 
 // Ends returns what the logs must reach, if they have all that has been heard of or read.
-func (f *Frontier) Ends() (ends Ends) {
+func (f *Frontier) Ends() Ends {
+	ends, _ := f.since(bookmark{})
+	return ends
+}
+
+// since is Ends for those shards that have moved after a bookmark. It also returns the next.
+func (f *Frontier) since(last bookmark) (ends Ends, next bookmark) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for shard, l := range f.heard {
-		if len(l) > 0 {
+	for shard, at := range f.movedAt {
+		if at <= last.moves && last.frontier == f.now.frontier {
+			continue
+		}
+		if l := f.heard[shard]; len(l) > 0 {
 			ends = append(ends, End{shard, l.End()})
 		}
 		for _, r := range f.ahead[shard] {
 			ends = append(ends, End{shard, r.Era})
 		}
 	}
-	return ends
+	return ends, f.now
+}
+
+// A value that another query node has computed comes with that node's frontier. Most of that has come before, and is left out.
+
+// Ask adds to a request how much this frontier has of another query node's.
+func (f *Frontier) Ask(e *wire.Encoder, node string) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.told[node].encode(e)
+}
+
+// A FrontierRequest is what Ask has written.
+type FrontierRequest struct{ last bookmark }
+
+// DecodeFrontierRequest reads it.
+func DecodeFrontierRequest(d *wire.Decoder) FrontierRequest {
+	return FrontierRequest{decodeBookmark(d)}
+}
+
+// Tell adds to the reply what the node that has asked may lack.
+func (f *Frontier) Tell(e *wire.Encoder, r FrontierRequest) {
+	ends, next := f.since(r.last)
+	ends.Encode(e)
+	next.encode(e)
+}
+
+// Hear is Add for what Tell has written. It must be called on the frontier that has asked.
+func (f *Frontier) Hear(d *wire.Decoder, node string) {
+	ends, next := DecodeEnds(d), decodeBookmark(d)
+	if f.Add(ends); d.Err() != nil {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if last := f.told[node]; last.frontier != next.frontier || last.moves < next.moves {
+		f.told[node] = next
+	}
 }
 
 // readIn returns how far an era of a shard has been read, if that is further than it has been heard.
@@ -133,6 +207,9 @@ func (f *Frontier) readIn(shard int, era uint64) Era {
 func (f *Frontier) hear(shard int, l Timeline, proposed time.Time) (lost bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if l.End() != f.heard[shard].End() {
+		f.moved(shard)
+	}
 	f.heard[shard] = l
 	f.ahead[shard] = slices.DeleteFunc(f.ahead[shard], func(r readEnd) bool { return l.Reaches(r.Era) })
 	return slices.ContainsFunc(f.ahead[shard], func(r readEnd) bool {

@@ -63,6 +63,7 @@ type View struct {
 	oldSeals    []int             // the shards of which sealIsOld
 	splitting   topology.ShardSet // see shardRecord
 	pin         *Pin
+	leased      time.Time // until then, each shard has a replica that serves
 	weakest     Holder    // has no more than any of pinnedBy
 	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
 	built       time.Time
@@ -228,6 +229,9 @@ func (w *Watcher) build(now time.Time) *View {
 		v.SealedThrough = min(v.SealedThrough, w.shards[shard].final, w.shards[shard].best.Settled)
 		v.Present = min(v.Present, presentOf(holders, w.shards[shard].best))
 		v.Due = min(v.Due, dueOf(holders, now, w.viewLife()))
+		if leased := lastLease(holders); shard == 0 || leased.Before(v.leased) {
+			v.leased = leased
+		}
 		v.Latest = max(v.Latest, w.shards[shard].best.SafeTime)
 		v.DeletedAt = max(v.DeletedAt, w.shards[shard].best.DeletedAt)
 		v.HiddenBefore = max(v.HiddenBefore, w.shards[shard].best.HiddenBefore)
@@ -258,6 +262,16 @@ func (w *Watcher) rank(store topology.Node) uint64 {
 		return 0
 	}
 	return xxhash.Sum64String(store.Name)
+}
+
+// lastLease returns until when some replica of a shard is known to serve.
+func lastLease(holders []Holder) (last time.Time) {
+	for i := range holders {
+		if h := &holders[i]; h.Serving && h.leased.After(last) {
+			last = h.leased
+		}
+	}
+	return last
 }
 
 // presentOf returns the latest reading of a shard's clock.

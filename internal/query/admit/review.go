@@ -22,6 +22,7 @@ func (q *Queue) review() {
 	defer q.mu.Unlock()
 	now := time.Now()
 	q.reviewing = false
+	q.shareLeast()
 	urgentEverywhere := urgentWorkQueues(q.lanes[:], now)
 	for lanes := range q.bySite() {
 		q.reviewSite(lanes, urgentEverywhere || urgentWorkQueues(lanes, now), now)

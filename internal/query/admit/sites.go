@@ -17,7 +17,7 @@ type Site int
 // Everywhere is the site of the fragments that are not narrow.
 const Everywhere Site = 0
 
-// sitesOfAStore is about how many sites send fragments to one store. Their windows may close that much further.
+// sitesOfAStore is about how many sites send fragments to one store.
 const sitesOfAStore = 4
 
 // SiteOf returns that of a fragment which asks some of so many shards.
@@ -39,7 +39,7 @@ func (q *Queue) at(site Site) []lane {
 			l, whole := &q.sites[site][class], &q.lanes[class]
 			l.init(class)
 			l.busy, l.refused = whole.busy, whole.refused
-			l.idle, l.least = l.least, max(l.least/sitesOfAStore, 1)
+			l.idle = l.least
 		}
 	}
 	return q.sites[site]
@@ -55,6 +55,23 @@ func (q *Queue) bySite() iter.Seq[[]lane] {
 			if !yield(lanes) {
 				return
 			}
+		}
+	}
+}
+
+// shareLeast lets the sites' windows close further while several of them queue, since their fragments then meet on the same stores.
+func (q *Queue) shareLeast() {
+	var queueing [scatter.Classes]int
+	for _, lanes := range q.sites {
+		for class := range lanes {
+			queueing[class] += min(len(lanes[class].waiting), 1)
+		}
+	}
+	for _, lanes := range q.sites {
+		for class := range lanes {
+			l := &lanes[class]
+			l.least = max(windows[class].least/float64(min(max(queueing[class], 1), sitesOfAStore)), 1)
+			l.size = max(l.size, l.least)
 		}
 	}
 }

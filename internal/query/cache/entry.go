@@ -127,14 +127,14 @@ func (n need) gaps() (gaps []steps.Grid) {
 
 // bridge returns how many steps between two gaps cost less to compute again than one more fragment does.
 func (n need) bridge() int {
-	var series int64
+	var series, shards int64
 	for s := range n.old.within(n.reader, n.key, n.grid) {
-		series = max(series, s.series)
+		series, shards = max(series, s.series), max(shards, s.asks(n.reader))
 	}
 	if series == 0 { // It is not known.
 		return 0
 	}
-	return int(FragmentPoints * int64(len(n.reader.View.Shards)) / series)
+	return int(FragmentPoints * shards / series)
 }
 
 // refreshed is all the steps of a need, in parts that are not joined yet.

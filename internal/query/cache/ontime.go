@@ -54,7 +54,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 			return o, true
 		}
 	}
-	many := func(s extent) bool { return s.series >= FewSeries*int64(len(r.View.Shards)) }
+	many := func(s extent) bool { return s.series >= FewSeries*s.asks(r) }
 	if !g.Aligned() || g.Len > mostSteps || whole == nil || !slices.ContainsFunc(whole.extents, many) {
 		return OnTime{}, false
 	}

@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"math"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Version struct {
 	cost time.Duration
 	// series is the most that one of its reads selected, or 0 if that is not known.
 	series int64
+	// shards is the most that one of its reads asked, or 0 if that is not known.
+	shards int64
 }
 
 // VersionOfRead returns the version of a read that began at started and has just
@@ -62,6 +65,15 @@ type Version struct {
 func VersionOfRead(safeTime int64, started time.Time, price time.Duration, series int64) Version {
 	return Version{asOf: safeTime, since: started, began: started, staleness: min(stalenessFactor*monotonic.Since(started), maxStaleness), cost: price, series: series}
 }
+
+// From returns the version of a read that has asked so many shards.
+func (v Version) From(shards int) Version {
+	v.shards = int64(shards)
+	return v
+}
+
+// asks returns how many shards a read of the value is likely to ask.
+func (v Version) asks(r Reader) int64 { return cmp.Or(v.shards, int64(len(r.View.Shards))) }
 
 // At returns the version of a value that was read at one of this node's pins.
 func (v Version) At(pin *feed.Pin) Version {
@@ -122,11 +134,12 @@ func (v Version) Encode(e *wire.Encoder, newest *feed.View) {
 	e.Varint(int64(monotonic.Since(v.since)))
 	e.Varint(int64(v.staleness))
 	e.Varint(v.series)
+	e.Varint(v.shards)
 }
 
 // DecodeVersion reads what Encode wrote at some time after asked.
 func DecodeVersion(d *wire.Decoder, asked time.Time) Version {
-	return Version{asOf: d.Varint(), unheard: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint()), series: d.Varint()}
+	return Version{asOf: d.Varint(), unheard: d.Varint(), since: asked.Add(-time.Duration(d.Varint())), staleness: time.Duration(d.Varint()), series: d.Varint(), shards: d.Varint()}
 }
 
 // anyPin is the pin of a value that has read nothing.
@@ -151,7 +164,7 @@ func (v Version) and(other Version) Version {
 	} else if other.pin != anyPin && other.pin != v.pin {
 		v.pin = 0
 	}
-	v.cost, v.series = max(v.cost, other.cost), max(v.series, other.series)
+	v.cost, v.series, v.shards = max(v.cost, other.cost), max(v.series, other.series), max(v.shards, other.shards)
 	return v
 }
 
