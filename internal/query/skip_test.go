@@ -22,6 +22,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -93,7 +94,7 @@ func TestSkippingChangesNoAnswerWhileKeysAreBornBackfilledDeletedAndSplit(t *tes
 }
 
 func raceSkipping(t *testing.T, seed uint64) {
-	c := storetest.StartStores(t, 6)
+	c := storetest.StartPlacing(t, 6, []placement.Mode{placement.Windows, placement.Hash}[(seed+seed/2)%2])
 	n := startSplitNode(t, c)
 	if seed%2 == 1 { // so that reads go by the last reports
 		keepBusy(t, n.Node)
@@ -157,7 +158,7 @@ func raceSkipping(t *testing.T, seed uint64) {
 func TestEveryKindOfReadAsksOnlyTheShardOfItsJob(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
-		c, at := storetest.StartStores(t, 9), time.Now()
+		c, at := storetest.StartPlacing(t, 9, placement.Hash), time.Now()
 		n := startSplitNode(t, c)
 		for i := range 50 {
 			require.Equal(t, http.StatusNoContent, n.send(n.router.ServeWrite, "large", "a", i, at))
@@ -204,7 +205,7 @@ func TestSeriesThatLieOnOneShardGetTheWholeBudget(t *testing.T) {
 	t.Parallel()
 	bubble.Test(t, func(t *testing.T) {
 		const buckets = 600
-		c, at := storetest.Start(t), time.Now()
+		c, at := storetest.StartPlacing(t, 3, placement.Hash), time.Now()
 		n := startSplitNode(t, c)
 		c.SplitTo(t, 30)
 		n.write("other", 0, 500, at)

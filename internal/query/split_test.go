@@ -36,7 +36,7 @@ func startSplitNode(t *testing.T, c *storetest.Cluster) splitNode {
 	peers := c.Peers("query-0")
 	n := New(Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), CacheBytes: 1 << 24, Now: time.Now})
 	router := ingest.New(ingest.Config{
-		Splits: n, Holders: n.Holders, Histories: n, Peers: peers, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
+		Splits: n, Settings: n.Settings, Holders: n.Holders, Histories: n, Peers: peers, Pool: budget.NewPool("query-0", 64<<20), Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(func() {
 		c.Heal()
