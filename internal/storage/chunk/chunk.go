@@ -145,15 +145,3 @@ const staleBits = 0x7ff0000000000002
 func isStale(v float64) bool { return math.Float64bits(v) == staleBits }
 
 func stale() float64 { return math.Float64frombits(staleBits) }
-
-// untilStale counts the values before the first stale marker.
-//
-//go:noinline // inlined, its loop spills registers
-func untilStale(vs []float64) int {
-	for i, v := range vs {
-		if isStale(v) {
-			return i
-		}
-	}
-	return len(vs)
-}

@@ -171,19 +171,14 @@ type columnEncoder struct {
 
 // append encodes xs, of which there are at most maxSlots, and describes them in their run's header.
 func (e *columnEncoder) append(dst []byte, h *[headerSize]byte, xs []int64) []byte {
-	drops := !slices.IsSorted(xs)
+	drops := !isSorted(xs)
 	if h[atFlags] |= narrow; drops {
 		h[atFlags] |= signed
 	}
 	e.anchors, e.starts, e.planes = e.anchors[:0], append(e.starts[:0], 0), e.planes[:0]
 	for items := range slices.Chunk(xs, frameLen) {
-		differences := e.differences[:len(items)-1]
-		width := differ(differences, items, drops)
-		if width > narrowPlanes {
+		if e.addFrame(items, drops) > narrowPlanes {
 			h[atFlags] &^= narrow
-		}
-		for p := 0; p < width; p += 8 {
-			e.planes = appendPlanes(e.planes, differences, uint(p), min(8, width-p))
 		}
 		e.anchors, e.starts = append(e.anchors, items[0]), append(e.starts, int64(len(e.planes)/8))
 	}
@@ -198,37 +193,4 @@ func (e *columnEncoder) append(dst []byte, h *[headerSize]byte, xs []int64) []by
 	h[atAnchorWidth], h[atStartWidth] = byte(anchorWidth), byte(startWidth)
 	dst = appendPacked(appendPacked(dst, e.anchors, anchorWidth), e.starts, startWidth)
 	return append(dst, e.planes...)
-}
-
-// differ fills ds with a frame's differences, as they are stored, and returns their width.
-func differ(ds []uint64, xs []int64, drops bool) (width int) {
-	var all uint64
-	for j, x := range xs[1:] {
-		d := uint64(x - xs[j])
-		ds[j], all = d, all|d
-	}
-	if !drops || all == 0 {
-		return bits.Len64(all)
-	}
-	all = 0
-	for _, d := range ds {
-		all |= d ^ uint64(int64(d)>>63)
-	}
-	width = bits.Len64(all) + 1
-	for j := range ds {
-		ds[j] += 1 << width >> 1
-	}
-	return width
-}
-
-// appendPlanes appends n planes of ds, up to 8, from plane first on.
-func appendPlanes(dst []byte, ds []uint64, first uint, n int) []byte {
-	var m [8]uint64 // as in a bitMatrix with fields of 8 bits
-	bytes := (*[frameLen]byte)(unsafe.Pointer(&m))
-	for j, d := range ds {
-		bytes[(j&7<<3|j>>3)&(frameLen-1)] = byte(d >> (first & 63))
-	}
-	transposeBytes(&m)
-	end := len(dst) + 8*n
-	return append(dst, bytes[:]...)[:end]
 }

@@ -81,9 +81,11 @@ func scalable(vs []float64) (most int) {
 // untilReset returns how many of vs belong in one run, and the flag rising if they never drop.
 func untilReset(vs []float64) (n int, flags byte) {
 	n, drops, prev := len(vs), 0, math.Inf(-1)
-	for i, v := range vs {
+	for i := 0; i < len(vs); i++ {
+		v := vs[i]
 		if v >= prev {
-			prev = v
+			i += risingValues(vs[i:])
+			prev = vs[i]
 			continue
 		}
 		if isStale(v) {
@@ -190,19 +192,21 @@ func toIntegers(xs []int64, vs []float64) (decimals, twos int) {
 // scaleBy fills xs with vs times scale, if dividing gives every value back, and ORs them together.
 // first stands in for leading stale markers.
 func scaleBy(xs []int64, vs []float64, first, scale float64) (all int64, ok bool) {
-	xs = xs[:len(vs)]
 	prev, _ := toInteger(first, scale)
-	for i, v := range vs {
-		x, ok := toInteger(v, scale)
-		if !ok {
-			if !isStale(v) {
-				return 0, false
-			}
-			x = prev
+	for {
+		n, some := scaleFirst(xs, vs, scale)
+		if all |= some; n == len(vs) {
+			return all, true
 		}
-		xs[i], all, prev = x, all|x, x
+		if !isStale(vs[n]) {
+			return 0, false
+		}
+		if n > 0 {
+			prev = xs[n-1]
+		}
+		xs[n], all = prev, all|prev
+		xs, vs = xs[n+1:], vs[n+1:]
 	}
-	return all, true
 }
 
 // toInteger returns v times scale, and whether dividing that gives back every bit of v.

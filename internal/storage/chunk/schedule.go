@@ -72,12 +72,17 @@ func typicalGap(ts []int64) int64 {
 func (s *schedule) number(ts []int64, interval int64) (n, inexact int) {
 	s.missing = s.missing[:0]
 	for n = 1; ; n++ {
-		n += punctual(ts[n-1:min(len(ts), maxSlots-len(s.missing))], interval)
+		if n < len(ts) && ts[n]-ts[n-1] == interval { // Where no gap is, the call would cost more than all else.
+			n += punctual(ts[n-1:min(len(ts), maxSlots-len(s.missing))], interval)
+		}
 		if n == len(ts) {
 			return n, inexact
 		}
 		gap, next := ts[n]-ts[n-1], n+len(s.missing)
-		slots := (gap + interval/2) / interval
+		slots := int64(1)
+		if uint64(gap+interval/2-interval) >= uint64(interval) {
+			slots = (gap + interval/2) / interval
+		}
 		if slots < 1 || slots > maxGap || next+int(slots) > maxSlots {
 			return n, inexact
 		}
@@ -88,18 +93,6 @@ func (s *schedule) number(ts []int64, interval int64) (n, inexact int) {
 			s.missing = append(s.missing, next+i)
 		}
 	}
-}
-
-// punctual counts the gaps at the start of ts that are exactly the interval.
-//
-//go:noinline // inlined, its loop spills registers and runs at a quarter of the speed
-func punctual(ts []int64, interval int64) int {
-	for i, t := range ts[1:] {
-		if t-ts[i] != interval {
-			return i
-		}
-	}
-	return len(ts) - 1
 }
 
 // measureLate fills s.late against the latest grid that no sample is early for, and reports

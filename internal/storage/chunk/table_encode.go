@@ -19,6 +19,8 @@ var patchBits = [columnCount]int{behinds: 32, rises: 160, markers: 18, aheads: 3
 // A TableEncoder makes one table after another. The zero value is ready.
 type TableEncoder struct {
 	tally
+	through  int64 // see Expect; valid if expects
+	expects  bool
 	values   []float64   // of the first sample; then behind and ahead of each boundary
 	drops    []tableDrop // as many as a counter may have
 	columns  [columnCount][]int64
@@ -35,6 +37,7 @@ type tally struct {
 	lastT      int64
 	earlierT   int64 // of the sample before the last
 	last       float64
+	gaugeDrops int // so many show that it is a gauge
 	samples    int64
 
 	end       int64 // of the open cell
@@ -46,6 +49,12 @@ type tally struct {
 // mostDrops bounds the memory for those of a gauge.
 const mostDrops = 1 << 10
 
+// Expect says that the next table has no sample after some time. A gauge is then known for one much sooner.
+func (e *TableEncoder) Expect(through int64) { e.through, e.expects = through, true }
+
+// gaugeDrops returns how many drops a series with so many boundaries must have to be taken for a gauge.
+func gaugeDrops(boundaries int) int { return min(3+boundaries/dropCells, mostDrops) }
+
 // Add takes the series' next samples. All of a table must lie within 40 days, and not within a cell of the ends of int64.
 func (e *TableEncoder) Add(ts []int64, vs []float64) {
 	if len(ts) == 0 {
@@ -54,50 +63,60 @@ func (e *TableEncoder) Add(ts []int64, vs []float64) {
 	if !e.begun {
 		e.begin(ts[0])
 	}
-	for at := 0; at < len(ts); {
+	for at, alike, n := 0, 0, 1; at < len(ts); at += n {
 		for ts[at] > e.end {
 			e.endCell()
 		}
-		n := 1
-		if !isStale(vs[at]) {
-			n = untilChange(ts[at:], vs[at:], e.end, len(e.drops) == mostDrops)
+		if isStale(vs[at]) {
+			n = 1
+		} else {
+			if alike <= at {
+				alike = at + untilChange(vs[at:], len(e.drops) == e.gaugeDrops)
+			}
+			n = countThrough(ts[at:alike], e.end, n)
 			e.addAlike(ts[at:at+n], vs[at:at+n])
 		}
-		at += n
-		e.maxT = ts[at-1]
+		e.maxT = ts[at+n-1]
 	}
 }
 
 func (e *TableEncoder) begin(t int64) {
-	e.tally = tally{begun: true, minT: t, end: boundaryFrom(t)}
+	e.tally = tally{begun: true, minT: t, end: boundaryFrom(t), gaugeDrops: mostDrops}
+	if e.expects {
+		e.gaugeDrops = gaugeDrops(int((boundaryFrom(e.through)-e.end)/CellMillis) + 1)
+	}
 	e.values, e.drops = append(e.values[:0], stale()), e.drops[:0]
 	for i := range e.columns {
 		e.columns[i] = e.columns[i][:0]
 	}
 }
 
-// untilChange counts the samples before one that is after end or is a stale marker, or that drops, unless they may. The first is none of those.
-func untilChange(ts []int64, vs []float64, end int64, mayDrop bool) (n int) {
-	vs = vs[:len(ts)]
+// untilChange counts the values before one that is a stale marker, or that drops, unless they may. The first is neither.
+func untilChange(vs []float64, mayDrop bool) int {
 	if mayDrop {
-		for n = 1; n < len(ts) && ts[n] <= end && !isStale(vs[n]); {
-			n++
-		}
-		return n
+		return untilStale(vs)
 	}
-	for n = 1; n < len(ts) && ts[n] <= end && vs[n] >= vs[n-1]; {
+	return 1 + risingValues(vs)
+}
+
+// countThrough counts the times up to end, of which the first is one. A cell mostly has as many as the last, which is the guess.
+func countThrough(ts []int64, end int64, guess int) (n int) {
+	for n = min(guess, len(ts)); ts[n-1] > end; {
+		n--
+	}
+	for n < len(ts) && ts[n] <= end {
 		n++
 	}
 	return n
 }
 
-// addAlike takes what untilChange has counted.
+// addAlike takes those that untilChange has counted, as far as they are in the open cell.
 func (e *TableEncoder) addAlike(ts []int64, vs []float64) {
 	t, v, n := ts[0], vs[0], len(ts)
 	switch {
 	case e.samples == 0:
 		e.firstT, e.values[0] = t, v
-	case v < e.last && len(e.drops) < mostDrops:
+	case v < e.last && len(e.drops) < e.gaugeDrops:
 		e.drops = append(e.drops, tableDrop{e.last, uint32(t - e.minT), uint16(len(e.columns[aheads])), uint16(e.awaiting)})
 	}
 	for ended := len(e.columns[aheads]); e.awaiting < ended; e.awaiting++ {
@@ -134,6 +153,7 @@ func (e *TableEncoder) endCell() {
 // Finish appends the table of the samples that were added, and makes e ready for another. It appends nothing, and returns
 // NoTable, if they are too sparse, or would take over 64 KiB. A series that drops as often as a gauge does gets a table that has OnlyLatest.
 func (e *TableEncoder) Finish(dst []byte) ([]byte, Reach) {
+	e.expects = false
 	if !e.begun {
 		return dst, NoTable
 	}
@@ -144,7 +164,7 @@ func (e *TableEncoder) Finish(dst []byte) ([]byte, Reach) {
 		return dst, NoTable
 	}
 	reach, columns, least := WholeCells+Reach(MaxLead-e.shortfall), columnCount, int64(0)
-	if len(e.drops) >= min(3+boundaries/dropCells, mostDrops) {
+	if len(e.drops) >= min(gaugeDrops(boundaries), e.gaugeDrops) {
 		reach, columns, least, e.drops = OnlyLatest, aheads, math.MinInt64, e.drops[:0]
 	}
 

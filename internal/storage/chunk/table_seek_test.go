@@ -43,3 +43,23 @@ func TestATableGivesTheSameEdgesHoweverManyAreRead(t *testing.T) {
 	}
 	require.Greater(t, tables, 100)
 }
+
+func TestATableIsTheSameIfItsEndIsExpected(t *testing.T) {
+	for seed := range uint64(300) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		ts, vs := chunktest.Counter(rng, 0, 1+rng.IntN(100))
+		for range rng.IntN(8) { // about as many drops as make a gauge
+			vs[rng.IntN(len(vs))] = 0
+		}
+		var plain, e chunk.TableEncoder
+		plain.Add(ts, vs)
+		want, wantReach := plain.Finish(nil)
+		e.Expect(ts[len(ts)-1])
+		half := rng.IntN(len(ts))
+		e.Add(ts[:half], vs[:half])
+		e.Add(ts[half:], vs[half:])
+		got, reach := e.Finish(nil)
+		require.Equal(t, wantReach, reach, "seed %d", seed)
+		require.Equal(t, want, got, "seed %d", seed)
+	}
+}

@@ -203,6 +203,7 @@ func (w *cellWriter) add(ids []ID) error {
 		e := cellEntry{first: uint16((mint - origin) / chunk.CellMillis), last: uint16((maxt - origin) / chunk.CellMillis)}
 		if start := w.Append(nil) / tableUnit; floats && worthTables(mint, maxt) && start <= math.MaxUint32 {
 			var err error
+			w.encoder.Expect(maxt)
 			if e.reach, err = w.encode(id); err != nil {
 				return err
 			}
