@@ -88,27 +88,35 @@ func (c items) at(i int) int64 {
 	return int64(*word>>shift<<above) >> above
 }
 
-// sum returns what leads from one sample to a later one, in a column that is not raw.
-func (c items) sum(from, to int) int64 {
-	switch c.width {
-	case int8Width:
-		return sumOf(itemsOf[int8](c, to+1)[from+1:])
-	case int16Width:
-		return sumOf(itemsOf[int16](c, to+1)[from+1:])
-	case int32Width:
-		return sumOf(itemsOf[int32](c, to+1)[from+1:])
-	}
-	return 0
+// lanes says how to add up the items of a word without taking them out. Made unsigned, they are added in pairs, into fields of twice their width.
+var lanes = [1 << widthBits]struct {
+	signs, evens uint64 // the top bit of each item, and all of every other
+	fold         uint64 // multiplied by this, the top field has the sum of all
+	wordBias     uint64 // what the signs add to a word's sum
+}{
+	int8Width:  {0x8080808080808080, 0x00ff00ff00ff00ff, 0x0001000100010001, 8 << 7},
+	int16Width: {0x8000800080008000, 0x0000ffff0000ffff, 0x0000000100000001, 4 << 15},
+	int32Width: {0x8000000080000000, 0x00000000ffffffff, 1, 2 << 31},
 }
 
-func sumOf[Item int8 | int16 | int32](items []Item) (sum int64) {
-	for ; len(items) >= 4; items = items[4:] {
-		sum += int64(items[0]) + int64(items[1]) + int64(items[2]) + int64(items[3])
+// sum returns what leads from one sample to a later one, in a column that is not raw. It goes by words, since
+// the end of a loop over items would be mispredicted for most series.
+func (c items) sum(from, to int) int64 {
+	if c.width == noWidth || from == to {
+		return 0
 	}
-	for _, x := range items {
-		sum += int64(x)
+	l, itemBits := &lanes[c.width%(1<<widthBits)], uint(8*c.width.bytes())
+	first, last := uint(from+1)*itemBits, uint(to+1)*itemBits-1
+	words := itemsOf[uint64](c, int(last/64)+1)[first/64:]
+	var fields uint64
+	wanted := uint64(math.MaxUint64) << (first % 64)
+	for _, word := range words[:len(words)-1] {
+		word = word&wanted ^ l.signs
+		fields, wanted = fields+word&l.evens+word>>(itemBits%64)&l.evens, math.MaxUint64
 	}
-	return sum
+	word := words[len(words)-1]&wanted&(math.MaxUint64>>(63-last%64)) ^ l.signs
+	fields += word&l.evens + word>>(itemBits%64)&l.evens
+	return int64(fields*l.fold>>((64-2*itemBits)%64) - uint64(len(words))*l.wordBias)
 }
 
 // addUp fills out from sample lo on, which is x. Each later one is step and its item above the one before. The column is not raw.

@@ -37,7 +37,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		}
 		return err
 	}
-	for _, s := range r.slots[:min(len(r.slots), lookAhead)] {
+	for _, s := range r.slots {
 		s.prefetch()
 	}
 	for i, b := range r.blocks {
@@ -58,7 +58,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		return err
 	}
 	for i, h := range r.slotHeads {
-		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):], e); err != nil {
+		if err := r.addHeadEnds(h, ids, r.slots[i*len(ids):][:len(ids)], e); err != nil {
 			return err
 		}
 	}
@@ -94,20 +94,11 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 	return nil
 }
 
-// addHeadEnds takes a slot for each series, and then those of later heads. The first few are on their way.
+// addHeadEnds takes a slot for each series.
 func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) error {
-	const columnsAhead = lookAhead / 2
-	for _, s := range slots[:min(len(ids), columnsAhead)] {
-		h.prefetchColumns(s)
-	}
+	r.lines = h.fetchColumns(slots, r.lines)
 	var f slotFloats
-	for i, first := range slots[:len(ids)] {
-		if i+lookAhead < len(slots) {
-			slots[i+lookAhead].prefetch()
-		}
-		if i+columnsAhead < len(ids) {
-			h.prefetchColumns(slots[i+columnsAhead])
-		}
+	for i, first := range slots {
 		switch {
 		case first == nil:
 		case first.spilled():

@@ -33,8 +33,8 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 			b.prefetchSole(s)
 		}
 	}
-	for i, s := range r.slots {
-		r.slotHeads[i/len(ids)].prefetchColumns(s)
+	for i, h := range r.slotHeads {
+		r.lines = h.fetchColumns(r.slots[i*len(ids):][:len(ids)], r.lines)
 	}
 	r.prefetchRecords(ids)
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach

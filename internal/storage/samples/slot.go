@@ -54,17 +54,26 @@ func (s *slot) prefetch() {
 	}
 }
 
-// prefetchColumns is the stage after slot.prefetch. s may be nil.
-func (h *head) prefetchColumns(s *slot) {
-	if s == nil {
-		return
-	}
-	n, times, values := s.load().len(), column(s.times.Load()), column(s.values.Load())
-	for _, c := range [...]column{times, values} {
-		if c != 0 {
-			chunk.Prefetch(unsafe.Slice((*byte)(h.slabs.Load().items(c).first), n*c.width().bytes()))
+// fetchColumns brings the columns of some slots, which may be nil, into the processor's cache. It returns its scratch space.
+func (h *head) fetchColumns(slots []*slot, lines []uintptr) []uintptr {
+	const lineBytes = 64
+	lines = lines[:0]
+	for _, s := range slots {
+		if s == nil {
+			continue
+		}
+		n := s.load().len()
+		for _, c := range [...]column{column(s.times.Load()), column(s.values.Load())} {
+			if c != 0 {
+				first := uintptr(h.slabs.Load().items(c).first)
+				for at := 0; at < n*c.width().bytes(); at += lineBytes {
+					lines = append(lines, first+uintptr(at))
+				}
+			}
 		}
 	}
+	loadLines(lines)
+	return lines
 }
 
 // slotFloats is what a slot held at one moment.

@@ -80,7 +80,7 @@ func (r rulingReplica) FullScopes() (forNew, forIdle server.Bar, idleAfter time.
 
 // advanceHA moves the state of HA groups to an entry, before its body is applied.
 func (a *entryWriter) advanceHA() error {
-	if a.version < version.V4 || a.sweepsUntil == unknownSweeps {
+	if a.reached < version.V4 || a.sweepsUntil == unknownSweeps {
 		a.sweepsUntil = a.stamp + 2*rulingsOutlast
 	}
 	if a.version >= version.V4 && a.stamp/minuteMillis > a.Machine.stamp/minuteMillis && a.ruling.Book.IdleSince(a.stamp-rulingsOutlast) {
