@@ -51,6 +51,10 @@ func (r *RecordReader) NextRows() *Rows {
 			continue
 		}
 		ids += r.readShort(rows.ids[ids:RecordsAtOnce-others], rows.values[ids:])
+		if last := len(rows.List) - 1; last >= 0 && rows.List[last].Record == nil && rows.List[last].T == record.T {
+			from -= len(rows.List[last].IDs)
+			rows.List = rows.List[:last]
+		}
 		rows.List = append(rows.List, Row{T: record.T, IDs: rows.ids[from:ids], Values: rows.values[from:ids]})
 	}
 	if len(rows.List) == 0 {
@@ -64,18 +68,17 @@ func (r *RecordReader) NextRows() *Rows {
 // readShort reads the short records that come next, and returns how many. It leaves any that is unusual, and the last few.
 // Its only branches are those that end it, since the sizes of tags and values follow no pattern.
 func (r *RecordReader) readShort(ids []samples.ID, values []float64) (n int) {
-	const tagBytes, continues = 3, 0x8080808080808080
+	const tagBytes, continues = 2, 0x8080808080808080
 	b, id := r.in.B, r.lastID
 	for values = values[:len(ids)]; n < len(ids) && len(b) >= tagBytes+8; n++ {
-		word := binary.LittleEndian.Uint64(b)
-		tagBits := bits.TrailingZeros64(^word & continues)
-		tag := wire.JoinSevens(word & (1<<(tagBits&63) - 1))
+		more := uint64(b[0] >> 7)
+		tag := uint64(b[0]&0x7f) | uint64(b[1])<<7&-more
 		step, value := parseShortTag(tag)
-		if tagBits >= 8*tagBytes || tag&(1<<valueBits-1) != senderTag || tag == senderTag || id+uint64(step)-1 > math.MaxUint32 {
+		if tag >= 1<<(7*tagBytes) || tag&(1<<valueBits-1) != senderTag || tag == senderTag || id+uint64(step)-1 > math.MaxUint32 {
 			break
 		}
-		rest, ifInteger := b[tagBits/8+1:], -value
-		word = binary.LittleEndian.Uint64(rest)
+		rest, ifInteger := b[1+more:], -value
+		word := binary.LittleEndian.Uint64(rest)
 		sizeBits := bits.TrailingZeros64(^word & continues & ifInteger) // 64 for a float
 		if uint64(sizeBits)&ifInteger == 64 {
 			break

@@ -27,9 +27,10 @@ func (s *slabs) has(n uint32) bool {
 	return i < len(s.list) && s.list[i] != nil
 }
 
+// slot takes the number of one that s has.
 func (s *slabs) slot(n uint32) *slot {
 	shift := s.shift & 31 // which spares the compiler's check for longer shifts
-	return (*slot)(unsafe.Pointer(&s.list[n>>shift][int(n&(1<<shift-1))*slotSize]))
+	return (*slot)(unsafe.Add(unsafe.Pointer(unsafe.SliceData(s.list[n>>shift])), int(n&(1<<shift-1))*slotSize))
 }
 
 // with returns s and the slab of slot n, in a head that expects so many series. It calls makeRoom before it allocates.
