@@ -27,7 +27,7 @@ func TestHeadsShareTheirMemoryWithShardsThatMoveIn(t *testing.T) {
 		for i := 0; !db.Due(); i++ {
 			id, err := db.Create(samples.AppendLabel(nil, "i", fmt.Sprint(i)))
 			require.NoError(t, err)
-			for at := range int64(2) { // so that its samples take more than its labels
+			for _, at := range []int64{0, 1, 1 << 32, 1<<32 + 1} { // These take 256 bytes, which is more than its labels do.
 				_, err = db.Append(id, at, float64(at)*1e6)
 				require.NoError(t, err)
 			}

@@ -144,28 +144,31 @@ func (d *simulatedDay) newBytes() (bytes float64) {
 	return bytes
 }
 
-// read finds the windows of rate(m[5m]) at an instant, and at the steps of panels over several times.
+// read finds the windows of rate(m[5m]) at an instant, at the few steps of a refresh, and at the steps of panels over several times.
 func (d *simulatedDay) read() {
 	const width, batch = 5 * 60_000, 128
 	v := d.db.View()
 	defer v.Close()
 	all := slices.Collect(index.ByMetric(readSegments(v.segments, &v.lease), v.present(d.now-width, d.now)))
 	var r Reader
-	timeBatches := func(name string, from int64, read func(ids []ID) error) {
+	timeBatches := func(name string, after int64, read func(ids []ID) error) {
 		ids := all[rand.IntN(len(all)/2):][:len(all)/4]
 		copy(d.other, d.other[len(d.other)/2:])
 		d.add(name+"-ns/series", cpuOf(func() {
-			r.Reset(v, from-width+1, d.now)
+			r.Reset(v, after+1, d.now)
 			for ids := range slices.Chunk(ids, batch) {
 				require.NoError(d, read(ids))
 			}
 		}), len(ids))
 	}
 	var ends chunk.Ends
-	timeBatches("instant", d.now, func(ids []ID) error {
-		ends.Reset(len(ids), steps.Grid{Start: d.now, Len: 1}, width, math.MinInt64, chunk.NeedRising)
-		return r.Ends(ids, &ends)
-	})
+	for name, c := range map[string]struct{ width, steps int64 }{"instant": {width, 1}, "instant[15m]": {3 * width, 1}, "refresh": {width, 4}} {
+		grid := steps.Grid{Start: d.now - (c.steps-1)*dataset.Interval, Step: dataset.Interval, Len: int(c.steps)}
+		timeBatches(name, grid.Start-c.width, func(ids []ID) error {
+			ends.Reset(len(ids), grid, c.width, math.MinInt64, chunk.NeedRising)
+			return r.Ends(ids, &ends)
+		})
+	}
 	var seeker chunk.Seeker
 	for _, panel := range []struct {
 		name         string
@@ -173,7 +176,7 @@ func (d *simulatedDay) read() {
 	}{{"1h", hourMillis, 15_000}, {"6h", 6 * hourMillis, 60_000}, {"24h", dayMillis, 300_000}} {
 		grid := steps.Grid{Start: floorTo(d.now-panel.length, panel.step), Step: panel.step, Len: int(panel.length/panel.step) + 1}
 		reach := chunk.ReachOf(grid, width, chunk.NeedRising)
-		timeBatches(panel.name, grid.Start, func(ids []ID) error {
+		timeBatches(panel.name, grid.Start-width, func(ids []ID) error {
 			r.PrefetchCells(ids, reach)
 			for _, id := range ids {
 				if err := r.ReadCells(id, reach); err != nil {
