@@ -25,7 +25,7 @@ const (
 	// searchGrace is how long a request's other samples wait for a search, so that mostly all leave in one round.
 	searchGrace = 100 * time.Millisecond
 	// A search goes through soughtAtOnce series at a time, and takes about soughtBytes for each. It keeps resultBytes for all.
-	soughtAtOnce, soughtBytes, resultBytes = 4096, 256, 24
+	soughtAtOnce, soughtBytes, resultBytes = 4096, 256, 28
 )
 
 // A placeState says whether a series' samples can be dealt into parts.
@@ -63,6 +63,7 @@ type search struct {
 type searchResult struct {
 	place  topology.Hash
 	permit *route.Permit
+	absent bool
 }
 
 // A targetRun is some consecutive series of one target. Those before the first run have no job.
@@ -181,34 +182,45 @@ func placementOf(parts []*part) *write.Placement {
 	return all.Placement()
 }
 
-// noteTurnedBack follows a round of parts. One with a series that was turned back is sent again whole, which does no harm.
+// noteTurnedBack follows a round of parts.
 func (r *request) noteTurnedBack(parts []part) {
 	elsewhere := false
 	for i := range parts {
-		p := &parts[i]
-		fence, rest := p.receipt.Fence, p.receipt.Refusals
-		if fence == nil {
-			continue
-		}
-		for n, s := range p.samples() {
-			if len(rest) == 0 || rest[0].Record != n {
-				continue
-			}
-			if reason := rest[0].Reason; reason.TurnsBack() {
-				r.crowds = r.crowds.With(*r.permitOf(s.series), reason, fence)
-				r.lose(&r.series[s.series])
-				p.strayed, elsewhere = true, elsewhere || reason == write.Elsewhere
-			}
-			rest = rest[1:]
-		}
-		if p.strayed {
-			r.routes.Learn(fence)
+		if p := &parts[i]; p.receipt.Fence != nil {
+			r.routes.Learn(p.receipt.Fence)
+			elsewhere = p.parkTurnedBack() || elsewhere
 		}
 	}
 	if elsewhere {
 		r.elsewhere++
 	}
 	r.keepStandInsInStep()
+}
+
+// parkTurnedBack leaves a finished part with the samples that its shard has stored or refused. It reports whether the shard had a later row.
+func (p *part) parkTurnedBack() (elsewhere bool) {
+	r, rest := p.request, p.receipt.Refusals
+	kept := part{Owner: p.Owner, request: r, exemplars: p.exemplars, receipt: p.receipt}
+	kept.receipt.Refusals = nil
+	for n, next := 0, p.first; n < p.records; n++ {
+		i, reason := next, write.Accepted
+		s := &r.samples[i]
+		if next = s.next; len(rest) > 0 && rest[0].Record == n {
+			reason, rest = rest[0].Reason, rest[1:]
+		}
+		if reason.TurnsBack() {
+			r.crowds, elsewhere = r.crowds.With(*r.permitOf(s.series), reason, p.receipt.Fence), elsewhere || reason == write.Elsewhere
+			r.lose(&r.series[s.series])
+			r.partOf(&r.series[s.series]).link(i)
+			continue
+		}
+		if reason != write.Accepted {
+			kept.receipt.Refusals = append(kept.receipt.Refusals, write.Refusal{Record: kept.records, Reason: reason})
+		}
+		kept.link(i)
+	}
+	*p = kept
+	return elsewhere
 }
 
 // keepStandInsInStep loses those whose series are, so that neither is granted before the other.
@@ -236,7 +248,7 @@ func (r *Router) seek(req *request) {
 			default:
 				alone = append(alone, int32(i))
 			}
-			req.series[i].state, req.series[i].unknown = sought, false
+			req.series[i].state = sought
 		}
 		r.startSearch(req, alone)
 		r.startSearch(req, decided)
@@ -308,7 +320,7 @@ func (r *Router) findMore(ctx context.Context, req *request, s *search, crowds r
 		return err
 	}
 	for n := range series {
-		s.results = append(s.results, searchResult{series[n].Place, series[n].Permit})
+		s.results = append(s.results, searchResult{series[n].Place, series[n].Permit, series[n].Absent})
 	}
 	if !findings.New && !req.sent.isHeldUp() {
 		return nil
@@ -340,7 +352,11 @@ func (r *request) endSearch(s search) {
 	}
 	if r.unplaced = cmp.Or(r.unplaced, s.err); s.err == nil {
 		for n, i := range s.series {
-			r.series[i].state, r.series[i].place, *r.permitOf(i) = placed, s.results[n].place, s.results[n].permit
+			series, result := &r.series[i], s.results[n]
+			permit := r.permitOf(i)
+			// If the shard has said that it lacks the series, a digest would be sent in vain.
+			series.unknown = series.unknown && (*permit).To == result.permit.To || result.absent && (!r.needsGrants || series.grant == granted)
+			series.state, series.place, *permit = placed, result.place, result.permit
 		}
 	}
 }

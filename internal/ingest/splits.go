@@ -48,7 +48,7 @@ func (r *request) dealSampleAgain(i int32) {
 		return
 	}
 	p := r.partOf(series)
-	if series.unknown && (*r.permitOf(s.series)).To != p.Owner { // Its other candidates may no longer be the same shard.
+	if series.unknown && series.state == placed && (*r.permitOf(s.series)).To != p.Owner { // Its other candidates may no longer be the same shard.
 		series.unknown = false
 	}
 	if series.unknown && (p.records == 0 || r.samples[p.last].series != s.series) {

@@ -58,11 +58,12 @@ func TestANodeAsksWhereSeriesAreOnlyUntilItKnows(t *testing.T) {
 			for some := range slices.Chunk(all, 200) {
 				c.requireWritten(cold, some)
 			}
-			return cold.count("fanout_ingest_locate_calls_total"), cold.count("fanout_ingest_label_resends_total")
+			return cold.count("fanout_ingest_locate_calls_total"), cold.count("fanout_ingest_batch_label_resends_total")
 		}
 		scrape()
 		calls, resends := scrape() // A target's first hint may not suit the series that came before it.
 		require.Positive(t, calls)
+		require.Positive(t, cold.count("fanout_ingest_located_series_total"))
 		callsAfter, resendsAfter := scrape()
 		require.Equal(t, calls, callsAfter)
 		require.Equal(t, resends, resendsAfter)

@@ -25,6 +25,7 @@ type Series struct {
 	// Find sets the rest.
 	Place      topology.Hash
 	Permit     *Permit
+	Absent     bool // all candidates have said that they have no kin
 	hash       topology.Hash
 	target     Target
 	generation int  // of Place
@@ -232,7 +233,7 @@ func (k *sought) addTo(questions map[int]*question, epoch uint64, layout *topolo
 	})
 	for i, s := range k.series {
 		place, sole := solePlace(k.row, s.hash, layout)
-		s.Place, s.generation, s.found = place, k.row.Generations()-1, false
+		s.Place, s.generation, s.found, s.Absent = place, k.row.Generations()-1, false, !sole
 		if sole || i > 0 && k.series[i-1].hash == s.hash {
 			continue
 		}
@@ -256,7 +257,7 @@ func (k *sought) takeAnswer(about *aboutKey, from leader.Owner) {
 		generation := slices.IndexFunc(k.row.Windows, func(w placement.Window) bool { return from.Hashes.Has(w.Place(hash)) })
 		for i := int(about.series[n]); i < len(k.series) && k.series[i].hash == hash; i++ {
 			s := k.series[i]
-			s.Place, s.generation, s.found = k.row.Windows[generation].Place(hash), generation, true
+			s.Place, s.generation, s.found, s.Absent = k.row.Windows[generation].Place(hash), generation, true, false
 		}
 	}
 }
