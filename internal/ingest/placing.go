@@ -355,7 +355,7 @@ func (r *request) endSearch(s search) {
 			series, result := &r.series[i], s.results[n]
 			permit := r.permitOf(i)
 			// If the shard has said that it lacks the series, a digest would be sent in vain.
-			series.unknown = series.unknown && (*permit).To == result.permit.To || result.absent && (!r.needsGrants || series.grant == granted)
+			series.unknown = series.unknown && *permit != nil && (*permit).To == result.permit.To || result.absent && (!r.needsGrants || series.grant == granted)
 			series.state, series.place, *permit = placed, result.place, result.permit
 		}
 	}

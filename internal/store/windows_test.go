@@ -139,6 +139,7 @@ func (c *routed) startNode() *routedNode {
 	})
 	n.close = sync.OnceFunc(func() {
 		n.closed.Store(true)
+		time.Sleep(2 * pauseStep)
 		n.router.Close()
 		n.Node.Close()
 		peers.Close()
@@ -163,6 +164,8 @@ func (generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Li
 	return ingest.Grant{Denied: make([]bool, len(lives)), Settle: func() {}}, nil
 }
 
+const pauseStep = 5 * time.Millisecond
+
 type pausedConn struct {
 	net.Conn
 	node *routedNode
@@ -170,7 +173,7 @@ type pausedConn struct {
 
 func (c pausedConn) Write(b []byte) (int, error) {
 	for c.node.paused.Load() && !c.node.closed.Load() {
-		time.Sleep(5 * time.Millisecond)
+		time.Sleep(pauseStep)
 	}
 	return c.Conn.Write(b)
 }

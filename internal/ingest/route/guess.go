@@ -206,7 +206,10 @@ func (h hints) forTarget(row *placement.Row, t Target) (_ hint, found bool) {
 		return 0, false
 	}
 	own, found := h.get(targetHash(row.ID.Tenant, t))
-	return own, found && own.generation() < len(row.Windows)
+	if own.generation() >= len(row.Windows) { // It is another target's, or the row has been restored.
+		return 0, false
+	}
+	return own, found
 }
 
 // learn takes in where some series of one target are to be written.

@@ -134,6 +134,15 @@ func TestATargetWhoseSeriesAreAllNewTakesNoHint(t *testing.T) {
 	require.Equal(t, len(f.series), f.scrape(20))
 }
 
+func TestAHintOfAGenerationThatTheRowLacksIsNone(t *testing.T) {
+	f := newFleet(t, 16<<20, 1, 20, 2)
+	hints := f.router.hintsForWriting()
+	hints.put(targetHash(f.rows[0].ID.Tenant, f.series[0].target), mixed|6)
+	hints.put(kinHash(f.rows[0].ID.Tenant, f.series[0].hash), 7)
+	require.Equal(t, 20, f.scrape(20))
+	require.Zero(t, f.scrape(20))
+}
+
 func TestARulerPlacesAsItsWindowDoes(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 832))
 	for ranges := range 70 {
