@@ -3,6 +3,7 @@ package ingest
 import (
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -77,7 +78,7 @@ func (p *part) samples() iter.Seq2[int, *sample] {
 func (r *request) encodeParts() {
 	const sampleBytes = write.MostPlainBytes - len(samples.Digest{})
 	size := len(r.samples)*sampleBytes + len(r.series)*len(samples.Digest{}) + (len(r.parts)+1)*write.MostPlainBytes // A series may be in several.
-	if r.batch != nil || r.onBehalf != 0 || len(r.encoded) > 0 || r.used+int64(size) > min(r.limit, decode.MaxPooledBytes) {
+	if r.inSequences || r.batch != nil || r.onBehalf != 0 || len(r.encoded) > 0 || r.used+int64(size) > min(r.limit, decode.MaxPooledBytes) {
 		return
 	}
 	if r.reserve(int64(size)) != nil {
@@ -111,7 +112,20 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		return
 	}
 	r, named := p.request, int32(-1)
+	var following *sequence
+	if r.inSequences {
+		following = sequences.Get().(*sequence)
+		defer sequences.Put(following)
+		defer following.writeTo(batch)
+	}
 	for _, s := range p.samples() {
+		if following != nil {
+			if s.series == named && s.histogram == (span{}) && write.MayFollow(following.times, s.t) {
+				following.times, following.values = append(following.times, s.t), append(following.values, s.f)
+				continue
+			}
+			following.writeTo(batch)
+		}
 		series := &r.series[s.series]
 		record := write.Record{T: s.t, F: s.f, Sender: r.senderOfRecord(series)}
 		switch {
@@ -126,6 +140,26 @@ func (p *part) appendTo(batch *write.RecordWriter) {
 		}
 		batch.Write(&record)
 	}
+}
+
+// A sequence gathers the floats that follow a record of their series.
+type sequence struct {
+	times  []int64
+	values []float64
+}
+
+var sequences = sync.Pool{New: func() any { return new(sequence) }}
+
+// writeTo empties the sequence into a batch.
+func (s *sequence) writeTo(batch *write.RecordWriter) {
+	if len(s.times) >= write.LeastSequence {
+		batch.WriteSequence(s.times, s.values)
+	} else {
+		for i, t := range s.times {
+			batch.Write(&write.Record{T: t, F: s.values[i]})
+		}
+	}
+	s.times, s.values = s.times[:0], s.values[:0]
 }
 
 // markUnknown notes the series of some records of a batch as unknown to their shard,

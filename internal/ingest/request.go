@@ -55,6 +55,7 @@ type request struct {
 	tag, weight    int64 // see flows
 	patient        bool  // it may wait for a round; see steadiness
 	backfill       bool
+	inSequences    bool // its series' floats are sent so: see write.WriteSequence
 	ruler          bool // it is the cluster's own, so a conflict is no refusal
 
 	phase    phase
@@ -346,6 +347,8 @@ func (r *request) split() {
 	if len(r.parts) == 0 {
 		r.parts = slices.Grow(r.parts, min(len(r.series), len(r.open)))
 	}
+	var p *part
+	dealt := int32(-1) // the series that p is for
 	for i := range r.samples {
 		s := &r.samples[i]
 		series := &r.series[s.series]
@@ -355,7 +358,10 @@ func (r *request) split() {
 				continue
 			}
 		}
-		r.partOf(series).link(int32(i))
+		if s.series != dealt || p.bytes >= maxPartBytes {
+			p, dealt = r.partOf(series), s.series
+		}
+		p.link(int32(i))
 	}
 	r.encodeParts()
 }

@@ -304,6 +304,7 @@ func settle(grants []func()) (none []func()) {
 // replicas are reachable, and ends only when all have the samples.
 func (r *Router) backfill(samples *request) error {
 	samples.backfill = true
+	samples.inSequences = r.version() >= version.V4 && len(samples.senders) == 0 // It may have been decoded before the version rose.
 	if err := r.prepare(samples); err != nil {
 		return err
 	}

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -404,4 +405,28 @@ func (forkedOn) Generation() uint64 { return 0 }
 
 func (forkedOn) LastDeletion(context.Context, int, int64) (int64, time.Time, error) {
 	return 0, time.Time{}, nil
+}
+
+// From cluster version 4 on, such a series goes in sequences. Its samples must still be refused one by one.
+func TestALongBackfillIsRefusedSampleBySample(t *testing.T) {
+	for _, v := range []version.Cluster{version.V3, version.Newest} {
+		bubble.Test(t, func(t *testing.T) {
+			const count = 30_000 // in several parts, and over several days
+			c, past := startClusterAt(t, v), time.Now().UnixMilli()-10*day
+			long, want := point("long", past, 0), []float64{0}
+			for i := 1; i < count; i++ {
+				long.Samples, want = append(long.Samples, prompb.Sample{Timestamp: past + int64(i)*15_000, Value: float64(i % 1000)}), append(want, float64(i%1000))
+			}
+			want[25_000] = -1
+			requireStatus(t, http.StatusNoContent, c.backfill(point("long", past+25_000*15_000, -1)))
+			long.Samples[100], long.Samples[200] = long.Samples[200], long.Samples[100]
+			for range 2 {
+				reply := c.backfill(long)
+				requireStatus(t, http.StatusBadRequest, reply)
+				require.Equal(t, "conflict=1", reply.Header().Get(RefusedHeader))
+				require.Contains(t, reply.Body.String(), fmt.Sprint(past+25_000*15_000))
+				c.requireStored(map[string][]float64{"long": want})
+			}
+		})
+	}
 }

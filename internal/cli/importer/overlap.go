@@ -53,6 +53,9 @@ func (r *run) checkSender(name labels.Labels, offered, stored, lacking, conflict
 
 // compare returns the offered samples at whose times nothing is stored, and those at whose times another value is.
 func compare(offered, stored []sample) (lacking, conflicting []sample) {
+	if n := len(offered); n > 0 && len(span{offered[0].time, offered[n-1].time + 1}.of(stored)) == 0 { // as when it has only the day before
+		return offered, nil
+	}
 	for _, s := range offered {
 		for len(stored) > 0 && stored[0].time < s.time {
 			stored = stored[1:]
@@ -89,6 +92,9 @@ func takeTurns(a, b []sample) (at int64, found bool) {
 			if n := len(changes); n >= 3 && at-changes[n-3] < 2*interval {
 				return at, true
 			}
+		}
+		if len(a) == 0 || len(b) == 0 { // There is no further change.
+			break
 		}
 		*next, last = (*next)[1:], next
 	}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/cenkalti/backoff/v5"
@@ -22,10 +23,10 @@ import (
 )
 
 const (
-	// batchBytes is about the size of a request, before compression.
-	batchBytes = 2 << 20
+	// batchBytes is about the size of a request, before compression. A query node decodes a larger one twice, the first time to count it.
+	batchBytes = 1 << 20
 	// senders is how many requests are in flight. Each waits for every replica's disk.
-	senders = 8
+	senders = 16
 	// patience is how long one request is tried again while a server cannot take it.
 	patience = 5 * time.Minute
 )
@@ -44,6 +45,9 @@ type writer struct {
 	skipped  bool
 	err      error
 }
+
+// requests are empty.
+var requests = sync.Pool{New: func() any { return new(remotewrite.Request) }}
 
 // A receipt is what became of a request.
 type receipt struct {
@@ -76,11 +80,15 @@ func (w *writer) flush(ctx context.Context) {
 		w.awaitOldest()
 	}
 	if w.samples > 0 && w.err == nil {
-		body := s2.EncodeSnappy(nil, w.request.Bytes())
+		full := requests.Get().(*remotewrite.Request)
+		*full, w.request = w.request, *full
 		r, reply := receipt{Tally: Tally{Sent: w.samples}, series: w.series}, make(chan receipt, 1)
 		w.inFlight = append(w.inFlight, reply)
 		w.senders <- struct{}{}
 		go func() {
+			body := s2.EncodeSnappy(nil, full.Bytes())
+			full.Reset()
+			requests.Put(full)
 			r.Skipped, r.err = w.send(ctx, body)
 			<-w.senders
 			reply <- r

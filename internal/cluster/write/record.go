@@ -82,6 +82,7 @@ type RecordWriter struct {
 	lastID uint64
 	sender Sender
 	group  uint64
+	chunk  []byte // see WriteSequence
 }
 
 func (w *RecordWriter) setSender(sender Sender, group uint64) {
@@ -155,6 +156,7 @@ type RecordReader struct {
 	digests  [RecordsAtOnce]samples.Digest
 	digester samples.Digester
 	plain    plainRecords
+	sequence Sequence
 }
 
 var recordReaders = sync.Pool{New: func() any { return new(RecordReader) }}
@@ -163,6 +165,7 @@ var recordReaders = sync.Pool{New: func() any { return new(RecordReader) }}
 func NewRecordReader(encoded []byte) *RecordReader {
 	r := recordReaders.Get().(*RecordReader)
 	r.in, r.lastT, r.lastID, r.sender, r.group = wire.Decoder{B: encoded}, 0, 0, 0, 0
+	r.sequence.taken = len(r.sequence.Times)
 	return r
 }
 
@@ -173,10 +176,15 @@ func (r *RecordReader) Release() { recordReaders.Put(r) }
 // returns none at the end, or after an error.
 func (r *RecordReader) Next() []Record {
 	n := 0
-	for n < len(r.records) && len(r.in.B) > 0 && (r.readUsual(&r.records[n]) || r.read(&r.records[n])) {
+	for n < len(r.records) && r.hasMore(n) && (r.readUsual(&r.records[n]) || r.read(&r.records[n])) {
 		n++
 	}
 	return r.records[:n]
+}
+
+// hasMore reports whether to go on after so many records. A sequence is left for the next call, so that it can be taken whole.
+func (r *RecordReader) hasMore(after int) bool {
+	return r.inSequence() || len(r.in.B) > 0 && (after == 0 || !r.atSequence())
 }
 
 // Digest gives a Digest to each of the records from the last call of Next that has Labels.
@@ -194,7 +202,7 @@ func (r *RecordReader) Digest(records []Record) {
 // It reads nothing of any other, nor of the last few.
 func (r *RecordReader) readUsual(record *Record) bool {
 	b := r.in.B
-	if len(b) < 2+digestBytes+8 {
+	if len(b) < 2+digestBytes+8 || r.inSequence() {
 		return false
 	}
 	var id uint64
@@ -229,6 +237,9 @@ func (r *RecordReader) readUsual(record *Record) bool {
 }
 
 func (r *RecordReader) read(record *Record) bool {
+	if r.inSequence() || r.atSequence() {
+		return r.readInSequence(record)
+	}
 	tag := r.in.Uvarint()
 	if tag == senderTag {
 		r.sender, r.group, tag = Sender(r.in.Uvarint()), r.in.Uvarint(), r.in.Uvarint()

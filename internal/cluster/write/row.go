@@ -35,7 +35,7 @@ func (r *RecordReader) NextRows() *Rows {
 	rows := &r.rows
 	rows.List = rows.List[:0]
 	ids, others := 0, 0 // so far
-	for ids+others < RecordsAtOnce && len(r.in.B) > 0 {
+	for ids+others < RecordsAtOnce && r.hasMore(ids+others) {
 		record := &r.records[others]
 		if !r.readUsual(record) && !r.read(record) {
 			break

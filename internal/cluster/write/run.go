@@ -121,7 +121,7 @@ func (r *RecordReader) PeekPlain() []*samples.Digest {
 		}
 		at, t = at+next+stepBytes+valueBytes, t+step
 	}
-	if r.sender != 0 || r.group != 0 {
+	if r.sender != 0 || r.group != 0 || r.inSequence() {
 		heads = 0
 	}
 	p.count, p.bytes, p.lastT = count, at, t

@@ -91,7 +91,9 @@ func (d *Decoder) labels1(series []byte) (rest []byte, err error) {
 			return series[end:], f.err()
 		}
 		if f.Tag != v1Label {
-			leading = false
+			for leading = false; len(series)-f.at >= usualBytes && series[f.at] == byte(seriesSample) && series[f.at+1] == usualBytes-2; {
+				f.at += usualBytes
+			}
 			continue
 		}
 		name, value, ok := parseLabel(f.Bytes())

@@ -190,14 +190,19 @@ func (w *blockWriter) abort() {
 // copyTo writes everything that r holds of a series to w.
 func (r *Reader) copyTo(w *blockWriter, id ID) error {
 	r.wantsRuns = true
-	return r.decodeInSlices(id, func() {
-		w.addFloats(id, r.T, r.V)
+	return r.decodeInSlices(id, func(sole chunk.Chunk) {
+		if n := len(r.T); sole.Data != nil && n > 0 && r.T[0] == sole.MinT && r.T[n-1] == sole.MaxT { // Encoding takes ten times as long as decoding.
+			w.add(id, sole, n, n*floatBytes, 0)
+		} else {
+			w.addFloats(id, r.T, r.V)
+		}
 		w.copyHistograms(id, r)
 	})
 }
 
 // decodeInSlices reads a series a few MiB at a time, with all floats in T and V, and calls take after each.
-func (r *Reader) decodeInSlices(id ID, take func()) error {
+// If the floats are all from one chunk, take gets that.
+func (r *Reader) decodeInSlices(id ID, take func(sole chunk.Chunk)) error {
 	mint, maxt := r.MinT, r.MaxT
 	defer func() { r.MinT, r.MaxT = mint, maxt }()
 	for {
@@ -205,8 +210,12 @@ func (r *Reader) decodeInSlices(id ID, take func()) error {
 		if err := r.Read(id); err != nil {
 			return err
 		}
+		var sole chunk.Chunk
+		if len(r.Chunks) == 1 && len(r.T) == 0 {
+			sole = r.Chunks[0]
+		}
 		r.decodeFrom(0)
-		if take(); r.MaxT == maxt {
+		if take(sole); r.MaxT == maxt {
 			return nil
 		}
 		r.MinT = r.MaxT + 1

@@ -60,7 +60,7 @@ func (db *DB) Cut(c Checkpoint) {
 	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
 	calm := w.head.calm()
 	db.mergePacer.on.Store(calm)
-	db.inBurst.Store(!calm && (w.head.recent.Len() >= burstSeries/4 || w.head.flooded(db.options.HeadBytes())))
+	db.inBurst.Store(!calm && (w.head.recent.Len() >= burstSeries/4 || w.head.flooded(db.options.HeadBytes()) || w.head.isImport()))
 	db.flushPacer.on.Store(calm && w.head.slotsFilled()) // Any other cut was asked for, or memory is short.
 	v := db.View()
 	defer v.Close()

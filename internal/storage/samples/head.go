@@ -69,6 +69,7 @@ type head struct {
 	madeTimes          [127]column          // the last column of times that was made for a sample, by its time
 	scratch            [mostCapacity]int64
 	samples            int
+	inSequences        int // of samples
 	spillBytes         int
 	keyBytes           int64 // of recent
 	allocated, granted int64 // all of its memory, and what is reserved for that
@@ -84,9 +85,11 @@ type headPage struct {
 
 // A spill has what did not fit in a series' slots.
 type spill struct {
-	floats     sortedSamples[float64]
-	histograms sortedSamples[native.Run] // of one each
-	bytes      int                       // in both
+	floats      sortedSamples[float64]
+	histograms  sortedSamples[native.Run] // of one each
+	sequences   []sequence                // in the order in which they came
+	inSequences int                       // samples
+	bytes       int                       // in all
 }
 
 // newHead starts with a random fill, so that shards which start together are
@@ -146,7 +149,8 @@ func (h *head) nextCapacity() int {
 }
 
 func (h *head) slotsFilled() bool {
-	return h.samples >= minCutSamples && (4*int(h.reached[h.fill]) > h.used || h.samples >= h.fill*h.used)
+	loose := h.samples - h.inSequences
+	return loose >= minCutSamples && (4*int(h.reached[h.fill]) > h.used || loose >= h.fill*h.used)
 }
 
 // full reports whether the samples, or the new series, take limit bytes, or the head is flooded. 0 is no limit.
@@ -319,7 +323,7 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 		size = native.RunBytes + len(run.Data)
 	}
 	if !s.spilled() {
-		size += 192
+		size += spillOverhead
 	}
 	if err := makeRoom(size); err != nil {
 		return err
@@ -334,20 +338,28 @@ func (h *head) add(id ID, t int64, v value, makeRoom func(bytes int) error) (err
 func (h *head) spill(id ID, t int64, v float64, run native.Run, size int) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	sp := h.spills[id]
-	if sp == nil {
-		sp = new(spill)
-		h.spills[id] = sp
-	}
-	if run.Len() > 0 {
+	if sp := h.growSpill(id, size); run.Len() > 0 {
 		run.Data = slices.Clone(run.Data)
 		sp.histograms.insert(t, run)
 	} else {
 		sp.floats.insert(t, v)
 	}
+}
+
+// spillOverhead is what a series' spill takes beside its samples.
+const spillOverhead = 192
+
+// growSpill returns a series' spill, and counts so many more bytes in it. The caller holds mu.
+func (h *head) growSpill(id ID, size int) *spill {
+	sp := h.spills[id]
+	if sp == nil {
+		sp = new(spill)
+		h.spills[id] = sp
+	}
 	sp.bytes += size
 	h.spillBytes += size
 	h.bytes.Add(int64(size))
+	return sp
 }
 
 // read adds a series' samples in r's window to r.
@@ -398,7 +410,7 @@ func (sp *spill) read(r *Reader) error {
 	for _, runs := range sp.histograms.between(r.MinT, r.MaxT) {
 		r.runs = append(r.runs, runs...)
 	}
-	return nil
+	return sp.readSequences(r)
 }
 
 func (h *head) Retain() { h.refs.Add(1) }

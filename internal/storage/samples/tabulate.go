@@ -222,7 +222,7 @@ func (w *cellWriter) encode(id ID) (reach chunk.Reach, err error) {
 	source := pairs.ParseSource(w.sourceOf(id))
 	isCopy := source.Sender != ""
 	w.evenness.Reset(math.MinInt64, math.MaxInt64)
-	err = w.reader.decodeInSlices(id, func() {
+	err = w.reader.decodeInSlices(id, func(chunk.Chunk) {
 		if w.encoder.Add(w.reader.T, w.reader.V); isCopy {
 			w.evenness.AddSamples(w.reader.T, w.reader.V)
 		}

@@ -134,12 +134,7 @@ func (u *undoList) note(id ID, t, first, last int64) {
 		releaseUint32(&r.span, uint32(t-r.from))
 		return
 	}
-	series := u.series.page(id)
-	if series == nil {
-		series = new(newestRecords)
-		u.charge(undoSeriesBytes)
-		u.series.set(id, series)
-	}
+	series := u.pageOf(id)
 	previous := u.previous(series, id)
 	if u.shares(t, previous) {
 		u.join(series, id)
@@ -155,6 +150,17 @@ func (u *undoList) note(id ID, t, first, last int64) {
 	default:
 		u.openEnd = t
 	}
+}
+
+// pageOf returns the page that has a series' newest record, which it makes if need be.
+func (u *undoList) pageOf(id ID) *newestRecords {
+	series := u.series.page(id)
+	if series == nil {
+		series = new(newestRecords)
+		u.charge(undoSeriesBytes)
+		u.series.set(id, series)
+	}
+	return series
 }
 
 // previous returns the record that a series' next one must lead to. Those that are gone all count as the last of them, so

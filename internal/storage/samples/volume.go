@@ -184,7 +184,7 @@ func (h *head) estimate(v *Volume, id ID, mint, maxt int64) {
 		h.mu.RLock()
 		defer h.mu.RUnlock()
 		spill := h.spills[id]
-		if v.Add(Volume{Samples: float64(spill.floats.len + spill.histograms.len), Bytes: float64(spill.bytes)}, 1); spill.histograms.len > 0 {
+		if v.Add(Volume{Samples: float64(spill.floats.len + spill.inSequences + spill.histograms.len), Bytes: float64(spill.bytes)}, 1); spill.histograms.len > 0 {
 			v.Histograms = 1
 		}
 	}

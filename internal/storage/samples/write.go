@@ -162,7 +162,8 @@ func (db *DB) AppendHistogram(id ID, t int64, h *histogram.FloatHistogram) (Outc
 	return db.append(id, t, histogramValue(h))
 }
 
-// RecentTimes returns the times of a series' last n floats up to t, in order, as far as they arrived since the last cut.
+// RecentTimes returns the times of a series' last n floats up to t, in order, as far as they arrived since the last cut,
+// and not in a sequence.
 func (db *DB) RecentTimes(id ID, t int64, n int) []int64 {
 	h := db.writer.head
 	times, _ := h.decode(h.slot(id), math.MinInt64, t, nil, nil)

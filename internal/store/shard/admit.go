@@ -87,6 +87,11 @@ func (a *entryWriter) run(encoded []byte) error {
 			}
 			lastT = rows.List[i].T
 		}
+		for s := reader.NextSequence(); s != nil; s = reader.NextSequence() {
+			if err := a.applySequence(s); err != nil {
+				return err
+			}
+		}
 	}
 	a.takeovers = a.electing.Takeovers
 	if a.stored > 0 && a.key == nil && !a.Backfill {
@@ -158,9 +163,13 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 	return a.store(r)
 }
 
+// activates reports whether a sample makes its series active. A backfill of history does not, so an import crowds out no sender.
+func (a *entryWriter) activates(t int64) bool {
+	return !a.Backfill || t >= a.period.began-a.settings.SeriesIdleAfter.Milliseconds()
+}
+
 func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
-	// A backfill of history makes no series active, so an import crowds out no sender.
-	live := !a.Backfill || r.T >= a.period.began-a.settings.SeriesIdleAfter.Milliseconds()
+	live := a.activates(r.T)
 	if isNew := !a.resolve(); isNew || live && a.db.Renew(a.id) {
 		reason, err := a.addSeries(isNew, live)
 		if err != nil {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -224,6 +225,12 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 			}
 			number += out.WriteWithIDs(reader, found)
 			continue
+		}
+		if number > 0 && h.version >= version.V4 {
+			if n := out.CopySequence(reader); n > 0 {
+				number += n
+				continue
+			}
 		}
 		records := reader.Next()
 		if len(records) == 0 {
