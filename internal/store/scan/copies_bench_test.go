@@ -33,40 +33,64 @@ func (w pairWeek) isDown(sender int, t int64) bool {
 	return ago >= 0 && ago%day < 2*minute && int(ago/day) < w.takeovers && (w.takeovers-1-int(ago/day))%2 == sender
 }
 
-func (w pairWeek) open(b *testing.B, shard int) *samples.DB {
-	const series, interval, start = 1000, 15_000, benchEnd - (7*24+1)*60*minute
+// scrapes returns what a sender has of a series.
+func (w pairWeek) scrapes(shard, series, sender int) (ts []int64, vs []float64) {
+	const interval, start = 15_000, benchEnd - (7*24+1)*60*minute
+	random := rand.New(rand.NewPCG(uint64(shard), uint64(series)))
+	phase, most, v := random.Int64N(interval/2)+int64(sender)*interval/2, 2<<random.IntN(7), 0.0
+	for t := start + phase; t <= benchEnd; t += interval {
+		if v += float64(random.IntN(most)); w.isDown(sender, t) {
+			continue
+		}
+		if ts, vs = append(ts, t), append(vs, v); w.failOdds > 0 && (random.Int()+sender)%w.failOdds == 0 {
+			vs[len(vs)-1] = marker
+		}
+	}
+	return ts, vs
+}
+
+// open stores each sender's copies. For a twin it stores only the leaders' samples, in series without a sender, as release 0.3.0 did.
+func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
+	const series = 1000
 	dir := filepath.Join(b.TempDir(), "shard")
 	builder, err := samples.NewBuilder(dir)
 	require.NoError(b, err)
 	var ledger pairs.Ledger
 	for n, name := range w.senders {
-		source, order := sourceOf("x", name), rand.New(rand.NewPCG(1, uint64(n))).Perm(series)
+		for i := range 20 {
+			ts, _ := w.scrapes(shard, i, n)
+			ledger.Add(sourceOf("x", name).Sender, ts...)
+		}
+	}
+	shown := func(i int) labels.Labels {
+		return labels.FromStrings("__name__", "x_total", "instance", fmt.Sprint(shard, ":", i), "region", fmt.Sprint(i%5))
+	}
+	for i := 0; isTwin && i < series; i++ {
+		var ts [2][]int64
+		var vs [2][]float64
+		var ledTs []int64
+		var ledVs []float64
+		for n := range w.senders {
+			ts[n], vs[n] = w.scrapes(shard, i, n)
+		}
+		for t := ledger.Turns()[0].From; t <= benchEnd; {
+			leader, _, until := ledger.Turns().Leader(t)
+			n := slices.Index(w.senders, leader.Labels().Get(replicaLabel))
+			first, _ := slices.BinarySearch(ts[n], t)
+			end, _ := slices.BinarySearch(ts[n], until)
+			ledTs, ledVs, t = append(ledTs, ts[n][first:end]...), append(ledVs, vs[n][first:end]...), until
+		}
+		require.NoError(b, builder.Add(shown(i), ledTs, ledVs))
+	}
+	for n := 0; !isTwin && n < len(w.senders); n++ {
+		order := rand.New(rand.NewPCG(1, uint64(n))).Perm(series)
 		if n == 0 {
 			slices.Sort(order) // and the other has created its series in another order
 		}
 		for _, i := range order {
-			random := rand.New(rand.NewPCG(uint64(shard), uint64(i)))
-			var ts []int64
-			var vs []float64
-			phase, most, v := random.Int64N(interval/2)+int64(n)*interval/2, 2<<random.IntN(7), 0.0
-			for t := start + phase; t <= benchEnd; t += interval {
-				if v += float64(random.IntN(most)); w.isDown(n, t) {
-					continue
-				}
-				if ts, vs = append(ts, t), append(vs, v); w.failOdds > 0 && (random.Int()+n)%w.failOdds == 0 {
-					vs[len(vs)-1] = marker
-				}
-			}
-			shown := labels.FromStrings("__name__", "x_total", "instance", fmt.Sprint(shard, ":", i), "region", fmt.Sprint(i%5))
-			if name != "" {
-				if shown = copyOf(shown, source); i < 20 {
-					ledger.Add(source.Sender, ts...)
-				}
-			}
-			require.NoError(b, builder.Add(shown, ts, vs))
+			ts, vs := w.scrapes(shard, i, n)
+			require.NoError(b, builder.Add(copyOf(shown(i), sourceOf("x", w.senders[n])), ts, vs))
 		}
-	}
-	if w.senders[0] != "" {
 		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}}
 	}
 	require.NoError(b, builder.Finish(samples.Checkpoint{}))
@@ -77,20 +101,23 @@ func (w pairWeek) open(b *testing.B, shard int) *samples.DB {
 	return db
 }
 
-// BenchmarkPairs compares the series of an HA pair with a lone sender's.
+// BenchmarkPairs compares the series of an HA pair with their twins, which have the same samples and no sender. It asks the two in turn.
 func BenchmarkPairs(b *testing.B) {
 	const hour, flagship = 60 * minute, `sum by (region) (rate(x_total[5m]))`
 	pair := []string{"a", "b"}
 	for _, w := range []pairWeek{
-		{"lone", []string{""}, 0, 0}, {"group_of_one", pair[:1], 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0},
-		{"lone_failing", []string{""}, 0, 1000}, {"failing", pair, 0, 1000},
+		{"group_of_one", pair[:1], 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0}, {"failing", pair, 0, 1000},
 	} {
 		b.Run(w.name, func(b *testing.B) {
-			c, selections := newCluster(b, 0, 1), scan.NewSelections(1<<30)
-			for shard := range topology.Replicas {
-				c.Shards = append(c.Shards, scan.Shard{ID: shard, Samples: w.open(b, shard), Selections: selections})
+			var both [2]cluster
+			for i := range both {
+				both[i] = newCluster(b, 0, 1)
+				selections := scan.NewSelections(1 << 30)
+				for shard := range topology.Replicas {
+					both[i].Shards = append(both[i].Shards, scan.Shard{ID: shard, Samples: w.open(b, shard, i == 1), Selections: selections})
+				}
+				defer func() { both[i].Shards = nil }()
 			}
-			defer func() { c.Shards = nil }()
 			for _, q := range []struct {
 				name string
 				suite.Query
@@ -100,9 +127,39 @@ func BenchmarkPairs(b *testing.B) {
 				{"instant", suite.Query{Text: flagship, Start: benchEnd, End: benchEnd}},
 				{"instant_after_takeover", suite.Query{Text: flagship, Start: benchEnd - 29*minute, End: benchEnd - 29*minute}},
 			} {
-				b.Run(q.name, func(b *testing.B) { timeFragments(b, c, q.Query) })
+				b.Run(q.name, func(b *testing.B) { timeInTurn(b, both, q.Query) })
 			}
 		})
+	}
+}
+
+// timeInTurn reports the median CPU time of a query's fragments in two clusters, and the median of their ratio.
+func timeInTurn(b *testing.B, both [2]cluster, q suite.Query) {
+	var fragments [2][]*plan.Fragment
+	for i, c := range both {
+		_, err := c.Query(q)
+		require.NoError(b, err)
+		for _, sent := range c.Sent {
+			fragments[i] = append(fragments[i], plan.NewFragment(sent.Program, sent.Grid, sent.Inputs))
+		}
+	}
+	var took [2][]float64
+	var ratios []float64
+	for n := 0; b.Loop(); n++ {
+		for i, c := range both {
+			before := cpuTime(b)
+			for _, f := range fragments[i] {
+				if _, err := scan.Answer(b.Context(), f, c.Shards, nil, scan.Inline); err != nil {
+					b.Fatal(err)
+				}
+			}
+			took[i] = append(took[i], float64(cpuTime(b)-before)/1e6)
+		}
+		ratios = append(ratios, took[0][n]/took[1][n])
+	}
+	for unit, all := range map[string][]float64{"pair-ms": took[0], "twin-ms": took[1], "ratio": ratios} {
+		slices.Sort(all)
+		b.ReportMetric(all[len(all)/2], unit)
 	}
 }
 
