@@ -5,7 +5,7 @@ import (
 	"unsafe"
 )
 
-// An Even is consecutive samples with no stale marker between them, at about equal intervals.
+// An Even is consecutive samples at about equal intervals. A single stale marker may take the place of one, but for the first and the last.
 type Even struct {
 	First, Last    int64 // the times of the first and the last
 	MinGap, MaxGap int64 // bound the time from each to the next
@@ -45,6 +45,9 @@ func (e *Evenness) Reset(mint, maxt int64) {
 // Size returns roughly the bytes that e holds.
 func (e *Evenness) Size() int { return 32*cap(e.Found) + 16*cap(e.ts) }
 
+// EndsEven reports whether nothing has come after the last part that was Found.
+func (e *Evenness) EndsEven() bool { return e.state == evenListed }
+
 // Break ends the present part, as a stale marker does.
 func (e *Evenness) Break() { e.state = noSample }
 
@@ -68,8 +71,12 @@ func (e *Evenness) add(next Even) {
 func (e *Evenness) AddSamples(ts []int64, vs []float64) {
 	for i := 0; i < len(ts); i++ {
 		if isStale(vs[i]) {
-			e.Break()
-			continue
+			if !e.passesMarker(ts, vs, i) {
+				e.Break()
+				continue
+			}
+			e.add(Even{ts[i], ts[i], math.MaxInt64, 0})
+			i++
 		}
 		e.add(Even{ts[i], ts[i], math.MaxInt64, 0})
 		if e.state != evenListed {
@@ -82,6 +89,15 @@ func (e *Evenness) AddSamples(ts []int64, vs []float64) {
 		}
 		e.open.Last, e.Found[len(e.Found)-1].Last = ts[i], ts[i]
 	}
+}
+
+// passesMarker reports whether the present part goes on through a marker, to the sample after it.
+func (e *Evenness) passesMarker(ts []int64, vs []float64, i int) bool {
+	if e.state == noSample || i+1 == len(ts) || isStale(vs[i+1]) {
+		return false
+	}
+	before, after := ts[i]-e.open.Last, ts[i+1]-ts[i]
+	return before > 0 && isEven(min(e.open.MinGap, before, after), max(e.open.MaxGap, before, after))
 }
 
 // AddSeries takes all of one.
@@ -117,8 +133,12 @@ func (e *Evenness) addRun(r *run) {
 	from, end := r.slotAt(max(e.mint, r.minT)-1)+1, r.slotAt(e.maxt)+1
 	for i := r.holesBefore(from); from < end; i++ {
 		to := end
-		if i < r.holeCount() {
-			to = min(to, r.hole(i).slot())
+		for ; i < r.holeCount(); i++ {
+			h := r.hole(i)
+			if h.missing() || h.slot() == from || h.slot()+1 >= end || i+1 < r.holeCount() && r.hole(i+1).slot() == h.slot()+1 {
+				to = min(to, h.slot())
+				break
+			}
 		}
 		if from < to {
 			e.add(Even{r.time(from), r.time(to - 1), minGap, maxGap})

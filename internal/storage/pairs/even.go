@@ -1,6 +1,7 @@
 package pairs
 
-// A Stretch describes consecutive samples of a leader's copy. None of them may be a stale marker, nor a 0 in a series of the kind Up.
+// A Stretch describes consecutive samples of a leader's copy. Single stale markers may be among them, but not at either end.
+// None may be a 0 in a series of the kind Up.
 type Stretch struct {
 	First, Last    int64 // the times of the first and the last
 	MinGap, MaxGap int64 // bounds on the time from each to the next
@@ -23,6 +24,7 @@ func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
 	case from > mint-Lead(s.MaxGap)-s.MaxGap || until <= maxt+s.MaxGap:
 		return false
 	}
-	// Beyond its last sample, no other copy may have lasted, or be dated back by a takeover.
-	return s.Last >= maxt || max(maxt, others) < s.Last+min(wait, lookback) && others < until-Hindsight
+	// Beyond its last sample, no other copy may have lasted, or be dated back by a takeover. Nor may its marker have become overdue.
+	end := s.Last + min(wait, lookback)
+	return s.Last >= maxt || others < min(end, until-Hindsight) && (maxt < end+delivery || others <= s.Last)
 }

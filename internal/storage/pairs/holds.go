@@ -132,8 +132,8 @@ func (m *Merger) look(t int64) (again int64) {
 		}
 		holderShows, hasLasted := h.last.shows(t), t < r.lasted+lookback
 		wait, overdue := patience(r.step), h.last.T
-		if holderShows {
-			wait = max(wait, patience(h.step))
+		if t-h.last.T < lookback {
+			wait = max(wait, patience(h.pace))
 		}
 		if h.reader != plain { // By then a successor has lasted, or the takeover has come.
 			overdue = r.last.T + wait + r.step/2 + delivery

@@ -38,6 +38,7 @@ type Merger struct {
 	order   []*reader
 	front   *reader // the first in the order whose samples were last on time
 	holds   []hold
+	leading []leading // see Quick
 }
 
 // Merge appends to dst what a query sees of one series in [mint, maxt].

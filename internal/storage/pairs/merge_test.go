@@ -203,7 +203,10 @@ func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
 			sender, from, until := turns[1].Leader(mint)
 			copies, leader, others := d.within(mint-pairs.Foresight, present), pairs.Source{Group: 1, Sender: sender}, int64(0)
 			own := copies[leader].Within(mint-pairs.Lead(d.interval+second)-d.interval, maxt+d.interval)
-			isOdd := func(s pairstest.Sample) bool { return s.Ends() || d.kind == pairs.Up && s.V == 0 }
+			isOdd := func(s pairstest.Sample) bool {
+				isSingle := s.T > own[0].T && s.T < own[len(own)-1].T && !own.Last(s.T-1).Ends()
+				return s.Ends() && !isSingle || d.kind == pairs.Up && s.V == 0
+			}
 			if len(own) < 2 || slices.ContainsFunc(own, isOdd) || slices.ContainsFunc(copies[leader], func(s pairstest.Sample) bool { return s.Elsewhere }) {
 				continue
 			}
@@ -216,6 +219,27 @@ func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
 			}
 			if s.Alone(mint, maxt, from, until, others) {
 				requireSame(t, own.Within(mint, maxt), pairstest.Merge(new(pairs.Merger), copies, d.kind, turns, mint, maxt))
+			}
+		}
+	})
+}
+
+func TestAQuickMergeEqualsTheModel(t *testing.T) {
+	var merger pairs.Merger
+	told := 0
+	t.Cleanup(func() { require.Greater(t, told, 10*int(*seeds), "it gives up too often for this to be a test") })
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		turns := d.turnsBy(d.length * 2)
+		want := pairstest.View(d.copies, d.kind, turns)
+		for i := range 400 {
+			mint := d.Int64N(d.length)
+			if own := turns[1]; i%2 == 0 && len(own) > 0 {
+				mint = own[d.IntN(len(own))].From + d.Int64N(4*d.interval) - 3*d.interval
+			}
+			known, maxt := mint-d.Int64N(8*max(d.interval, pairs.Spacing)), mint+d.Int64N(1+d.Int64N(12*d.interval))
+			if got, ok := pairstest.Quick(&merger, d.within(known, maxt+pairs.Hindsight), d.kind, turns, known, mint, maxt); ok {
+				told++
+				requireSame(t, want.Within(mint, maxt), got)
 			}
 		}
 	})

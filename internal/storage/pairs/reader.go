@@ -40,6 +40,7 @@ type reader struct {
 	taken        int // events
 	last, before event
 	step         int64 // the time from before to last, or 0 if before no longer showed then
+	pace         int64 // step, or after a failed scrape the step to its marker
 
 	begun int // turns
 	place int // in the order, or dead
@@ -120,9 +121,13 @@ func (r *reader) take(t int64) bool {
 	if r.since == earliest || !goesOn || e.ends || r.died && skips {
 		r.since = t
 	}
-	r.before, r.last, r.step = r.last, e, 0
-	if goesOn {
-		r.step = gap
+	switch r.before, r.last = r.last, e; {
+	case goesOn:
+		r.step, r.pace = gap, gap
+	case gap < lookback:
+		r.step, r.pace = 0, r.step
+	default:
+		r.step, r.pace = 0, 0
 	}
 	r.overdue, r.died = false, false
 	return true

@@ -77,10 +77,18 @@ func (k *kin) place(id ID, near int) int {
 	if near >= len(k.ids) || k.ids[near] > id {
 		near = 0
 	}
+	if near+1 < len(k.ids) && k.ids[near+1] == id {
+		return near + 1
+	}
 	if at := near + index.Gallop(k.ids[near:], id); at < len(k.ids) && k.ids[at] == id {
 		return at
 	}
 	return -1
+}
+
+// isUsualPair reports whether a member has relatives, and is read without its values.
+func (k *kin) isUsualPair(at int) bool {
+	return int(k.members[at].next) != at && k.members[at].kind != pairs.Up
 }
 
 // family yields a place, and those of the rest of its family.
@@ -219,33 +227,6 @@ func (k *kin) splice(a, b int32) {
 func (v *View) Joined(k Kinship) *View {
 	return &View{viewState: v.viewState, showing: merged, kin: k.open()}
 }
-
-// Distinct takes the ascending ids of a Joined view's series that may have a sample Around [mint, maxt]. It yields
-// the place among those of one for each merged series that may have a sample in [mint, maxt] itself. It allocates DistinctBytes.
-func (v *View) Distinct(ids []ID, mint, maxt int64) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		k, at := &v.kin, 0
-		taken := make([]uint64, len(k.ids)/64+1)
-		for i, id := range ids {
-			at = k.place(id, at)
-			first := &k.members[at]
-			if taken[at/64]>>(at%64)&1 != 0 || k.sources[first.source].standIn {
-				continue
-			}
-			for other := range k.family(at) {
-				if k.members[other].dotted == first.dotted {
-					taken[other/64] |= 1 << (other % 64)
-				}
-			}
-			if life := v.lifeOf(at); life.overlaps(timeRange{mint, maxt}) && !yield(i) {
-				return
-			}
-		}
-	}
-}
-
-// DistinctBytes returns the memory that Distinct takes.
-func (v *View) DistinctBytes() int64 { return int64(len(v.kin.ids)/8 + 8) }
 
 // A relative is one stored series that has a part in a merged one.
 type relative struct {

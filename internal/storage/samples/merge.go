@@ -21,12 +21,19 @@ type merger struct {
 	leader Reader // of the copies that lead, in the order in which they were prefetched
 	tabled Reader // has only a merged table
 
-	validities map[fileGroup]validity // of merged tables, in the Reader's view
+	leadership     leadership   // the view's, if that is for the Reader's window
+	newest         int64        // see View.newest
+	triedStretches bool         // the caller has asked for them, or for Ends
+	terms          []sourceLead // see termsOf
+	termsFor       fileGroup
+	nearLed        int
+	validities     map[fileGroup]validity // of merged tables, in the Reader's view
 
 	// These are of the series being read.
 	place       int // in the view's kin
 	kind        pairs.Kind
-	relatives   []relative
+	led         *sourceLead // its leader, if it is led
+	relatives   []relative  // if it is led, only the leader, and with no span
 	leads       []lead
 	stretches   []stretch
 	evenness    chunk.Evenness
@@ -75,6 +82,10 @@ func (r *Reader) aimMerger(v *View) {
 	r.merges, m.past.of, m.rule.Past = true, r, &m.past
 	m.stored, m.place = View{viewState: v.viewState}, 0
 	m.any.view, m.leader.view = nil, nil
+	if m.leadership, m.nearLed = v.led, 0; r.whole.clip(v.led.window) != r.whole {
+		m.leadership = leadership{}
+	}
+	m.newest, m.triedStretches, m.terms = v.newest(), false, m.terms[:0]
 	clear(m.validities)
 }
 
@@ -94,19 +105,37 @@ func (r *Reader) readerOf(which *Reader, times timeRange) *Reader {
 
 // isMerged reports whether a series of a Joined view must be merged, and if so makes it the one that the merger reads.
 func (r *Reader) isMerged(id ID) bool {
-	m, v := r.merger, r.view
-	at := v.kin.place(id, m.place)
+	m := r.merger
+	if at := m.leadership.find(id, &m.nearLed); at >= 0 {
+		own := &r.view.kin.members[at]
+		m.place, m.kind, m.led = at, own.kind, &m.leadership.sources[own.source]
+		m.relatives = append(m.relatives[:0], relative{id: id, Source: m.led.Source})
+		if int(own.next) != at || !r.Evaluates {
+			return true
+		} else if m.led.allAround {
+			return false
+		}
+	}
+	at := r.view.kin.place(id, m.place)
 	if at < 0 {
 		return false
 	}
-	m.place, m.kind, m.relatives = at, v.kin.members[at].kind, m.relatives[:0]
-	around, isCopied := r.whole.widened(pairs.Foresight, pairs.Hindsight), false
-	for one := range v.relatives(at) {
+	m.place, m.kind = at, r.view.kin.members[at].kind
+	around := r.findRelatives()
+	isCopied := slices.ContainsFunc(m.relatives, func(one relative) bool { return one.id != id || one.Sender != "" })
+	return isCopied && !(r.Evaluates && r.isLoneLeader(id, around))
+}
+
+// findRelatives lists all of the merger's series that have a sample in the times that it returns.
+func (r *Reader) findRelatives() (around timeRange) {
+	m := r.merger
+	m.led, m.relatives, around = nil, m.relatives[:0], r.whole.widened(pairs.Foresight, pairs.Hindsight)
+	for one := range r.view.relatives(m.place) {
 		if one.span.overlaps(around) {
-			m.relatives, isCopied = append(m.relatives, one), isCopied || one.id != id || one.Sender != ""
+			m.relatives = append(m.relatives, one)
 		}
 	}
-	return isCopied && !(r.Evaluates && r.isLoneLeader(id, around))
+	return around
 }
 
 // isLoneLeader reports whether a copy is the merger's only relative, and leads for all its life in some times. Then
@@ -151,23 +180,12 @@ func (r *Reader) readMerged(byStretches bool) error {
 func (r *Reader) mergeByRule(times timeRange) error {
 	const atOnce = 12 * hourMillis // which bounds the memory
 	m := r.merger
-	for ; !times.isEmpty(); times.from += atOnce {
+	if m.led != nil && !times.isEmpty() {
+		r.findRelatives()
+	}
+	for ; !times.isEmpty() && len(m.relatives) > 0; times.from += atOnce {
 		part := timeRange{times.from, times.from}.widened(0, atOnce-1).clip(times)
-		around, samples := part.widened(pairs.Foresight, pairs.Hindsight), len(r.T)
-		m.copies = m.copies[:0]
-		for _, one := range m.relatives {
-			if !one.span.overlaps(around) {
-				continue
-			}
-			d, err := r.decodeCopy(one.id, around, len(m.copies), samples)
-			if err != nil {
-				return err
-			}
-			m.copies, samples = append(m.copies, pairs.Copy{Source: one.Source, Turns: r.view.turns.Of(one.Group), T: d.ts, V: d.vs}), samples+len(d.ts)
-		}
-		m.picks = m.rule.Merge(m.picks[:0], m.copies, m.kind, part.from, part.to)
-		if err := m.past.err; err != nil {
-			m.past.err = nil
+		if err := r.pick(part); err != nil {
 			return err
 		}
 		if r.takePicks(); part.to == times.to {
@@ -175,6 +193,47 @@ func (r *Reader) mergeByRule(times timeRange) error {
 		}
 	}
 	return r.account.Err()
+}
+
+// pick sets the merger's picks in some times. It first tries with few samples before those.
+func (r *Reader) pick(times timeRange) (err error) {
+	m := r.merger
+	around, near := times.widened(pairs.Foresight, pairs.Hindsight), times.widened(evenBefore, pairs.Hindsight)
+	if first := &m.relatives[0]; !slices.ContainsFunc(m.relatives, func(one relative) bool {
+		return one.span.overlaps(around) && (one.Sender == "" || one.StandIn || one.Group != first.Group)
+	}) {
+		if err := r.decodeCopies(around, near); err != nil {
+			return err
+		}
+		var ok bool
+		if m.picks, ok = m.rule.Quick(m.picks[:0], m.copies, m.kind, near.from, times.from, times.to); ok {
+			return nil
+		}
+	}
+	if err := r.decodeCopies(around, around); err != nil {
+		return err
+	}
+	m.picks = m.rule.Merge(m.picks[:0], m.copies, m.kind, times.from, times.to)
+	err, m.past.err = m.past.err, nil
+	return err
+}
+
+// decodeCopies sets the merger's copies to some times of the relatives that have a sample around those.
+func (r *Reader) decodeCopies(around, times timeRange) error {
+	m, samples := r.merger, len(r.T)
+	m.copies = m.copies[:0]
+	for i := range m.relatives {
+		one := &m.relatives[i]
+		if !one.span.overlaps(around) {
+			continue
+		}
+		d, err := r.decodeCopy(one.id, times, len(m.copies), samples)
+		if err != nil {
+			return err
+		}
+		m.copies, samples = append(m.copies, pairs.Copy{Source: one.Source, Turns: r.view.turns.Of(one.Group), T: d.ts, V: d.vs}), samples+len(d.ts)
+	}
+	return nil
 }
 
 // decodeCopy reads some times of a stored series into number n of the merger's decoded. So many samples are in use beside them.
@@ -286,5 +345,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.terms)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // Over days, most series have some failed scrapes or takeovers, and to merge around each would take a long query most of its time.
-// So the table of a leader's copy that is not one stretch carries a second table, of the merged series.
+// So where a series is not one stretch, the table of one of its leaders' copies carries a second table, of the merged series.
 //
 // That is made from the cell file's own blocks and one group's copies, and leaves out the ends, which other days have a part in. A read
 // uses it only for times at which nothing else can have a part, and only if the turns are still the same. So it cannot be out of date.
@@ -95,13 +95,16 @@ func (m *tableMerger) close() { _ = m.view.lease.Close() } // a read that failed
 // merge returns what a copy's table should carry, given where the copy is even. That is valid until the next call, and often nothing.
 func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]byte, error) {
 	turns, inner := turnsIn(m.view.turns.Of(source.Group), m.file), m.file.inner()
-	leads := func(turn pairs.Turn) bool { return turn.Order[0] == source.Sender }
-	alwaysLeads := !slices.ContainsFunc(turns, func(turn pairs.Turn) bool { return !leads(turn) })
+	alwaysLeads := !slices.ContainsFunc(turns, func(turn pairs.Turn) bool { return turn.Order[0] != source.Sender })
 	alwaysEven := slices.ContainsFunc(evens, func(e chunk.Even) bool { return e.First <= inner.from && inner.to <= e.Last })
-	if source.StandIn || !slices.ContainsFunc(turns, leads) || alwaysLeads && alwaysEven || inner.isEmpty() || !m.view.spans.alive(id) {
+	if source.StandIn || !leadsIn(turns, source.Sender) || alwaysLeads && alwaysEven || inner.isEmpty() || !m.view.spans.alive(id) {
 		return nil, nil
 	}
-	kinship, err := Kinship(nil).With(m.view, m.copiesOf(id, source, turns), nil)
+	ids, carrier := m.copiesOf(id, source, turns)
+	if carrier != id {
+		return nil, nil
+	}
+	kinship, err := Kinship(nil).With(m.view, ids, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -131,9 +134,10 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 	return m.table, nil
 }
 
-// copiesOf returns, in order, a copy and those that the other senders of some turns have of its series.
-func (m *tableMerger) copiesOf(id ID, source pairs.Source, turns pairs.Turns) []ID {
-	m.key, m.ids = m.view.AppendKey(m.key[:0], id), append(m.ids[:0], id)
+// copiesOf returns, in order, a leader's copy and those that the other senders of some turns have of its series.
+// The carrier of their merged table is the first that leads at some time, and has samples in the file.
+func (m *tableMerger) copiesOf(id ID, source pairs.Source, turns pairs.Turns) (ids []ID, carrier ID) {
+	m.key, m.ids, carrier = m.view.AppendKey(m.key[:0], id), append(m.ids[:0], id), id
 	tried := map[pairs.Sender]bool{source.Sender: true}
 	for _, turn := range turns {
 		for _, source.Sender = range turn.Order {
@@ -141,13 +145,22 @@ func (m *tableMerger) copiesOf(id ID, source pairs.Source, turns pairs.Turns) []
 				continue
 			}
 			tried[source.Sender], m.key = true, index.SetLabel(m.key, pairs.StoredLabel, source.Value())
-			if other, found := m.view.Lookup(new(index.DigestOf(m.key))); found {
-				m.ids = append(m.ids, other)
+			other, found := m.view.Lookup(new(index.DigestOf(m.key)))
+			if !found {
+				continue
+			}
+			m.ids = append(m.ids, other)
+			if leadsIn(turns, source.Sender) && m.view.spans.overlaps(other, m.file.from, m.file.to) {
+				carrier = min(carrier, other)
 			}
 		}
 	}
 	slices.Sort(m.ids)
-	return m.ids
+	return m.ids, carrier
+}
+
+func leadsIn(turns pairs.Turns, sender pairs.Sender) bool {
+	return slices.ContainsFunc(turns, func(turn pairs.Turn) bool { return turn.Order[0] == sender })
 }
 
 // A fileGroup is one group's part of a cell file.

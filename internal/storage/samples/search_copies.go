@@ -49,7 +49,7 @@ func (s *Search) join(ctx context.Context, ids []ID) (_ []ID, err error) {
 	s.aim(k)
 	s.joinedAll = true
 	kept := ids[:0]
-	if err := s.account.Reserve(s.view.DistinctBytes()); err != nil {
+	if err := s.account.Reserve(s.view.DistinctBytes(len(ids))); err != nil {
 		return nil, err
 	}
 	for i := range s.view.Distinct(ids, s.reader.MinT, s.reader.MaxT) {

@@ -32,13 +32,37 @@ const evenBefore, evenAfter = 200_000, 90_000
 // findLeads sets the merger's leads in a window. Those of one copy are together.
 func (r *Reader) findLeads(window timeRange) {
 	m := r.merger
-	m.leads = m.leads[:0]
+	if m.leads = m.leads[:0]; m.led != nil {
+		m.leads = append(m.leads, lead{0, m.led.from, m.led.until})
+		return
+	}
 	for i := range m.relatives {
 		one := &m.relatives[i]
-		for from, until := range r.view.leadsOf(one, window.clip(one.span.widened(0, evenAfter))) {
-			m.leads = append(m.leads, lead{i, from, until})
+		if one.Sender == "" || one.StandIn {
+			continue
+		}
+		life := one.span.widened(0, evenAfter)
+		for _, s := range m.termsOf(r.view.turns, one.Group, window) {
+			if s.Sender == one.Sender && s.from <= life.to && s.until > life.from {
+				m.leads = append(m.leads, lead{i, s.from, s.until})
+			}
 		}
 	}
+}
+
+// termsOf returns a group's leads in a window. It remembers the last answer, since a batch has few groups.
+func (m *merger) termsOf(turns *Turns, group pairs.Group, window timeRange) []sourceLead {
+	if key := (fileGroup{window, group}); len(m.terms) == 0 || m.termsFor != key {
+		m.terms, m.termsFor = m.terms[:0], key
+		for own, t := turns.Of(group), window.from; t <= window.to; {
+			var s sourceLead
+			if s.Sender, s.from, s.until = own.Leader(t); s.until <= t {
+				break
+			}
+			m.terms, t = append(m.terms, s), s.until
+		}
+	}
+	return m.terms
 }
 
 // leadsOf yields the start and the end of each lead of a copy's sender that overlaps some times.
@@ -62,7 +86,9 @@ func (v *View) leadsOf(one *relative, times timeRange) iter.Seq2[int64, int64] {
 func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(stretch, *Reader) error) error {
 	m := r.merger
 	r.findLeads(window)
-	m.tabledTimes = m.tabledTimes[:0]
+	if m.tabledTimes = m.tabledTimes[:0]; m.isShortAndChangesHands(window) {
+		return nil
+	}
 	for i, l := range m.leads {
 		from, leader := r.readerOf(&m.leader, timeRange{r.MinT, r.MaxT}.widened(evenBefore, evenAfter)), &m.relatives[l.relative]
 		if i == 0 || m.leads[i-1].relative != l.relative {
@@ -77,12 +103,11 @@ func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(str
 				return err
 			}
 		}
-		rivals := m.rivalryOf(l)
-		for _, even := range m.evenness.Found {
+		for n, even := range m.evenness.Found {
 			if slices.ContainsFunc(m.tabledTimes, func(t timeRange) bool { return t.from <= even.First && even.Last <= t.to }) {
 				continue
 			}
-			alone := rivals.aloneIn(even, window)
+			alone := r.aloneIn(l, leader.id, m.place, even, n == len(m.evenness.Found)-1 && m.evenness.EndsEven(), window)
 			for !alone.isEmpty() {
 				var clear timeRange
 				if clear, alone = m.cutAtStrangers(alone, leader.knows); clear.isEmpty() {
@@ -130,49 +155,51 @@ func (r *Reader) readEvenness(from *Reader, id ID, reach chunk.Reach) error {
 	return nil
 }
 
-// A rivalry is a lead, with the times of the last samples of the leader's copy and of any other.
-type rivalry struct {
-	lead
-	own, others int64
-}
-
-func (m *merger) rivalryOf(l lead) rivalry {
-	r := rivalry{l, m.relatives[l.relative].span.to, math.MinInt64}
-	for i := range m.relatives {
-		if i != l.relative {
-			r.others = max(r.others, m.relatives[i].span.to)
-		}
-	}
-	return r
-}
-
 // knows reports whether a relative is this one, or a standby of its sender.
 func (r *relative) knows(other *relative) bool {
 	return other == r || other.Sender != "" && other.Sender != r.Sender && other.Group == r.Group
 }
 
-// aloneIn returns the times of a window in which an even part of the leader's copy hides the other copies of its group.
-func (l *rivalry) aloneIn(even chunk.Even, window timeRange) timeRange {
-	others := l.others
-	// Its last gaps say nothing of what follows if the leader goes on at another pace.
-	if l.own > even.Last {
-		others = math.MaxInt64
-	}
+// aloneIn returns the times of a window in which an even part of a leader's copy hides the other copies of its group. The copy has
+// a place in the kin, or is of that place's family. isLast says that it has nothing after the part, as far as it has been read.
+func (r *Reader) aloneIn(l lead, id ID, place int, even chunk.Even, isLast bool, window timeRange) timeRange {
 	s := pairs.Stretch(even)
 	times := window.clip(timeRange{max(s.First, l.from+s.MaxGap) + pairs.Lead(s.MaxGap), l.until - s.MaxGap - 1})
-	if times.to > s.Last && !s.Alone(times.from, times.to, l.from, l.until, others) {
+	if times.isEmpty() {
+		return times
+	}
+	if times.to > s.Last {
+		// At the present, the shard's newest sample mostly settles it.
+		m := r.merger
+		if isLast && m.newest <= m.leader.MaxT && s.Alone(times.from, times.to, l.from, l.until, m.newest) ||
+			isLast && s.Alone(times.from, times.to, l.from, l.until, r.lastBeside(id, place, s.Last)) {
+			return times
+		}
 		times.to = s.Last
 	}
-	if times.isEmpty() || !s.Alone(times.from, times.to, l.from, l.until, others) {
+	if times.isEmpty() || !s.Alone(times.from, times.to, l.from, l.until, math.MaxInt64) {
 		return timeRange{1, 0}
 	}
 	return times
 }
 
+// lastBeside returns the time of the last sample of a copy's relatives. It is the greatest of all times if the copy itself goes on after some time, at whatever pace.
+func (r *Reader) lastBeside(id ID, place int, after int64) int64 {
+	last, around := int64(math.MinInt64), r.whole.widened(pairs.Foresight, pairs.Hindsight)
+	for one := range r.view.relatives(place) {
+		if one.id == id && one.span.to > after {
+			return math.MaxInt64
+		} else if one.id != id && one.span.overlaps(around) {
+			last = max(last, one.span.to)
+		}
+	}
+	return last
+}
+
 // cutAtStrangers returns the first part of some times in which only known relatives have a part, and what is left to look at. Either may be empty.
 func (m *merger) cutAtStrangers(times timeRange, isKnown func(*relative) bool) (clear, rest timeRange) {
 	clear, rest = times, timeRange{1, 0}
-	for i := range m.relatives {
+	for i := 0; m.led == nil && i < len(m.relatives); i++ {
 		one := &m.relatives[i]
 		if reach := one.span.widened(pairs.Hindsight, pairs.Foresight); !isKnown(one) && reach.overlaps(clear) {
 			clear.to, rest = max(reach.from, clear.from)-1, timeRange{min(reach.to, times.to) + 1, times.to}
@@ -181,10 +208,15 @@ func (m *merger) cutAtStrangers(times timeRange, isKnown func(*relative) bool) (
 	return clear, rest
 }
 
-// worthStretches is false for a short part of the window: that is read because it is in no stretch.
+// worthStretches is false for a short part of the window, which is read because it is in no stretch.
 func (r *Reader) worthStretches() bool {
 	times := timeRange{r.MinT, r.MaxT}
-	return times == r.whole || times.millis() > pairs.Foresight
+	return times == r.whole && !r.merger.triedStretches || times.millis() > pairs.Foresight
+}
+
+// isShortAndChangesHands reports whether a window is read sooner by the rule, since the lead passes in it.
+func (m *merger) isShortAndChangesHands(window timeRange) bool {
+	return m.led == nil && window.millis() <= pairs.Foresight && slices.ContainsFunc(m.leads, func(l lead) bool { return l.from > window.from })
 }
 
 // listStretches sets the merger's stretches, in order. If one is the whole window and has only floats, it gives r those, and reports that.
@@ -233,6 +265,7 @@ func (r *Reader) Stretches(id ID, reach chunk.Reach, visit func(mint, maxt int64
 	if r.refusal != nil || !r.isMerged(id) {
 		return false, r.refusal
 	}
+	r.merger.triedStretches = true
 	return true, r.eachStretch(timeRange{r.MinT, r.MaxT}, reach, func(s stretch, from *Reader) error { return visit(s.from, s.to, from) })
 }
 
@@ -241,6 +274,10 @@ func (r *Reader) prefetchMerged(ids []ID, reach chunk.Reach) (plain []ID) {
 	m, window := r.merger, timeRange{r.MinT, r.MaxT}
 	m.plainIDs, m.leaderIDs = m.plainIDs[:0], m.leaderIDs[:0]
 	for _, id := range ids {
+		if at := m.leadership.find(id, &m.nearLed); at >= 0 && r.view.kin.isUsualPair(at) {
+			m.leaderIDs = append(m.leaderIDs, id)
+			continue
+		}
 		if !r.isMerged(id) {
 			m.plainIDs = append(m.plainIDs, id)
 			continue
@@ -268,13 +305,19 @@ func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
 	mayWatch := !worthTables(e.Common())
 	m.leaderIDs, m.hopefuls = m.leaderIDs[:0], m.hopefuls[:0]
 	for i, id := range ids {
-		if m.leaderIDs = append(m.leaderIDs, id); !r.isMerged(id) {
+		m.leaderIDs = append(m.leaderIDs, id)
+		if at := m.leadership.find(id, &m.nearLed); at >= 0 && mayWatch && r.view.kin.isUsualPair(at) {
+			s := &m.leadership.sources[r.view.kin.members[at].source]
+			m.hopefuls = append(m.hopefuls, hopeful{int32(i), int32(at), s.from, s.until})
+			continue
+		}
+		if !r.isMerged(id) {
 			continue
 		}
 		if r.findLeads(window); mayWatch && len(m.leads) == 1 && m.kind != pairs.Up {
 			l := m.leads[0]
 			if clear, _ := m.cutAtStrangers(window, m.relatives[l.relative].knows); clear == window {
-				m.leaderIDs[i], m.hopefuls = m.relatives[l.relative].id, append(m.hopefuls, hopeful{i, m.rivalryOf(l)})
+				m.leaderIDs[i], m.hopefuls = m.relatives[l.relative].id, append(m.hopefuls, hopeful{int32(i), int32(m.place), l.from, l.until})
 				continue
 			}
 		}
@@ -287,8 +330,8 @@ func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
 	e.Watch(leader.MinT, leader.MaxT)
 	err = leader.Ends(m.leaderIDs, e)
 	for _, h := range m.hopefuls {
-		if even, ok := e.LastEven(h.place); !ok || h.aloneIn(even, window) != window {
-			e.Skip(h.place)
+		if even, ok := e.LastEven(int(h.nth)); !ok || r.aloneIn(lead{0, h.from, h.until}, m.leaderIDs[h.nth], int(h.place), even, true, window) != window {
+			e.Skip(int(h.nth))
 		}
 	}
 	return true, err
@@ -296,6 +339,6 @@ func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
 
 // A hopeful is a series of a batch that has one leader throughout.
 type hopeful struct {
-	place int
-	rivalry
+	nth, place  int32 // in the batch, and in the kin
+	from, until int64 // of the lead
 }

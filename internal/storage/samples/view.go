@@ -99,8 +99,9 @@ func (db *DB) publish(change func(*layout)) {
 // panic on damage, so they must be called under Catch.
 type View struct {
 	*viewState
-	showing showing // see For
-	kin     kin     // see Joined
+	showing showing    // see For
+	kin     kin        // see Joined
+	led     leadership // see Distinct
 }
 
 // A viewState is what a view shares with those that For and Joined derive from it.

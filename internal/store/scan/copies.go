@@ -32,7 +32,7 @@ func (c *Selections) findShown(v *samples.View, r *reading, numbers *arena[int32
 		return f, err
 	}
 	f.view = v.Joined(kinship)
-	if err := account.Reserve(f.view.DistinctBytes()); err != nil {
+	if err := account.Reserve(f.view.DistinctBytes(len(f.live))); err != nil {
 		return f, err
 	}
 	live, places := f.live[:0], f.places[:0]

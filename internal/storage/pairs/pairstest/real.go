@@ -1,12 +1,25 @@
 package pairstest
 
 import (
+	"slices"
+
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // Merge is View by the real merger, for the window [mint, maxt]. It gives the merger the copies in no fixed order.
-func Merge(merger *pairs.Merger, copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Group]pairs.Turns, mint, maxt int64) (view History) {
-	var stored []pairs.Copy
+func Merge(merger *pairs.Merger, copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Group]pairs.Turns, mint, maxt int64) History {
+	stored := store(copies, turns)
+	return picked(stored, merger.Merge(nil, stored, kind, mint, maxt))
+}
+
+// Quick is Merge by the merger's method of that name.
+func Quick(merger *pairs.Merger, copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Group]pairs.Turns, known, mint, maxt int64) (_ History, ok bool) {
+	stored := slices.DeleteFunc(store(copies, turns), func(c pairs.Copy) bool { return c.StandIn && len(c.T) == 0 })
+	picks, ok := merger.Quick(nil, stored, kind, known, mint, maxt)
+	return picked(stored, picks), ok
+}
+
+func store(copies map[pairs.Source]History, turns map[pairs.Group]pairs.Turns) (stored []pairs.Copy) {
 	for source, own := range copies {
 		both := [2]pairs.Copy{{Source: source, Turns: turns[source.Group]}, {Source: source, Turns: turns[source.Group]}}
 		both[1].StandIn = true
@@ -19,7 +32,11 @@ func Merge(merger *pairs.Merger, copies map[pairs.Source]History, kind pairs.Kin
 		}
 		stored = append(stored, both[:]...)
 	}
-	for _, p := range merger.Merge(nil, stored, kind, mint, maxt) {
+	return stored
+}
+
+func picked(stored []pairs.Copy, picks []pairs.Pick) (view History) {
+	for _, p := range picks {
 		if p.Copy == pairs.Made {
 			view = append(view, Marker(p.T))
 		} else {

@@ -54,6 +54,14 @@ func (r *reader) step() int64 {
 	return r.last.T - r.before.T
 }
 
+// pace is step, or after a failed scrape the step to its marker.
+func (r *reader) pace() int64 {
+	if third := r.all.Last(r.before.T - 1); r.before.Ends() && r.last.T-r.before.T < lookback && third.Shows(r.before.T) {
+		return r.before.T - third.T
+	}
+	return r.step()
+}
+
 // wait is for how long the next sample is awaited.
 func (r *reader) wait() int64 { return max(patience, 3*r.step()/2) }
 
@@ -179,8 +187,8 @@ func (m *merge) look(t int64) (again int64) {
 	}
 	for i, r := range order {
 		wait, overdue := r.wait(), h.last.T
-		if h.shows(t) {
-			wait = max(wait, h.wait())
+		if t-h.last.T < lookback {
+			wait = max(wait, patience, 3*h.pace()/2)
 		}
 		if h.reader != m.plain { // By then a successor has lasted, or the takeover has come.
 			overdue = r.last.T + wait + r.step()/2 + delivery

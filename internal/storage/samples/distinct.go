@@ -1,0 +1,145 @@
+package samples
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"unsafe"
+
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+)
+
+// Nearly every series of a pair is *led* in a query's window: one sender leads throughout, and the only other relatives are
+// that group's standbys. The selection finds that once, so a reader goes straight to the leader's copy.
+
+// leadership is what Distinct has found for one window.
+type leadership struct {
+	window  timeRange
+	sources []sourceLead // beside the kin's
+	ids     []ID         // of the leaders' copies, ascending
+	places  []int32      // beside ids: in the kin
+}
+
+// A sourceLead has the times between which a source leads, if it does so throughout the window.
+type sourceLead struct {
+	pairs.Source
+	from, until int64
+	throughout  bool
+	allAround   bool // it leads for all the times around the window too
+}
+
+// Distinct takes the ascending ids of a Joined view's series that may have a sample Around [mint, maxt]. It yields the place among
+// those of one for each merged series that may have a sample in [mint, maxt] itself. It comes before the view is read, and allocates DistinctBytes.
+func (v *View) Distinct(ids []ID, mint, maxt int64) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		k, window, at := &v.kin, timeRange{mint, maxt}, 0
+		taken := make([]uint64, len(k.ids)/64+1)
+		v.findLed(ids, window, taken)
+		led := v.led.ids
+		for i, id := range ids {
+			if len(led) > 0 && led[0] == id {
+				if at, led = int(v.led.places[len(v.led.ids)-len(led)]), led[1:]; !yield(i) {
+					return
+				}
+				continue
+			}
+			if at = k.place(id, at); taken[at/64]>>(at%64)&1 != 0 {
+				continue
+			}
+			first := &k.members[at]
+			if k.sources[first.source].standIn {
+				continue
+			}
+			for other := range k.family(at) {
+				if k.members[other].dotted == first.dotted {
+					taken[other/64] |= 1 << (other % 64)
+				}
+			}
+			if v.lifeOf(at).overlaps(window) && !yield(i) {
+				return
+			}
+		}
+	}
+}
+
+// DistinctBytes returns the memory that Distinct takes for so many ids.
+func (v *View) DistinctBytes(ids int) int64 {
+	return int64(len(v.kin.ids)/8 + 8 + 12*ids + len(v.kin.sources)*int(unsafe.Sizeof(sourceLead{})))
+}
+
+// findLed sets v.led, and marks the families of those series as taken.
+func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
+	k, around := &v.kin, window.widened(pairs.Foresight, pairs.Hindsight)
+	sources := make([]sourceLead, len(k.sources))
+	for i := range sources {
+		s := &sources[i]
+		var leader pairs.Sender
+		s.Source = k.source(&member{source: int32(i)})
+		leader, s.from, s.until = v.turns.Of(s.Group).Leader(window.from)
+		s.throughout = leader != "" && leader == s.Sender && !s.StandIn && s.until > window.to
+		s.allAround = s.throughout && s.from <= around.from && s.until > around.to
+	}
+	var led []ID
+	at := 0
+	for n, id := range ids {
+		if at = k.place(id, at); sources[k.members[at].source].throughout && v.hasOnlyStandbys(at, sources, around) {
+			if led == nil {
+				led = make([]ID, 0, (len(ids)-n+1)/2)
+			}
+			led = append(led, id)
+		}
+	}
+	led = v.Within(led[:0], led, window.from, window.to)
+	places := make([]int32, len(led))
+	for i, id := range led {
+		at = k.place(id, at)
+		places[i] = int32(at)
+		for other := at; other != at || taken[at/64]>>(at%64)&1 == 0; other = int(k.members[other].next) {
+			if k.members[other].dotted == k.members[at].dotted {
+				taken[other/64] |= 1 << (other % 64)
+			}
+		}
+	}
+	v.led = leadership{window, sources, led, places}
+}
+
+// hasOnlyStandbys reports whether all other relatives of a leader's copy, around a window, are copies of its group.
+func (v *View) hasOnlyStandbys(leader int, sources []sourceLead, around timeRange) bool {
+	k := &v.kin
+	own := &k.members[leader]
+	for at := int(own.next); at != leader; at = int(k.members[at].next) {
+		m := &k.members[at]
+		s := &sources[m.source]
+		isStandby := s.Group == sources[own.source].Group && s.Sender != "" && !s.StandIn && m.dotted == own.dotted
+		if !isStandby && v.spans.overlaps(k.ids[at], around.from, around.to) {
+			return false
+		}
+	}
+	return true
+}
+
+// find returns the place in the kin of a led series, or -1. It is quickest if that is just at or after number near of them, which it updates.
+func (l *leadership) find(id ID, near *int) int {
+	at, found := *near+1, true
+	if at >= len(l.ids) || l.ids[at] != id {
+		if at--; at >= len(l.ids) || l.ids[at] != id {
+			at, found = slices.BinarySearch(l.ids, id)
+		}
+	}
+	if *near = at; !found {
+		return -1
+	}
+	return int(l.places[at])
+}
+
+// newest returns a time after which the view has no sample.
+func (v *View) newest() int64 {
+	newest := int64(math.MinInt64)
+	for _, b := range v.blocks {
+		newest = max(newest, b.maxT)
+	}
+	for _, h := range v.heads {
+		newest = max(newest, h.maxT.Load())
+	}
+	return newest
+}
