@@ -259,21 +259,28 @@ func (c *haCluster) drawQuery() query.Request {
 	return r
 }
 
-func (c *haCluster) check() {
-	var model pairstest.Cluster
-	series, copies := map[string]labels.Labels{}, map[string]pairstest.History{}
-	for _, s := range slices.SortedFunc(slices.Values(c.written), func(a, b haSample) int { return cmp.Compare(a.T, b.T) }) {
+// model returns one that has what has been written, and the labels of all series, as sent and as shown, by their text.
+func (c *haCluster) model() (model *pairstest.Cluster, series map[string]labels.Labels) {
+	model, series = &pairstest.Cluster{}, map[string]labels.Labels{}
+	for _, s := range c.written {
 		model.Write(s.Sent)
-		name := s.Labels.String()
-		if series[name].IsEmpty() {
+		if name := s.Labels.String(); series[name].IsEmpty() {
 			shown := labels.NewBuilder(s.Labels).Del("__replica__", "prometheus_replica").Labels()
 			series[name], series[shown.String()] = s.Labels, shown
 		}
-		if s.Labels.Has("__replica__") && !slices.Contains(c.deleted, s.Labels.Get("id")) {
+	}
+	model.Delete(func(shown labels.Labels) bool { return slices.Contains(c.deleted, shown.Get("id")) })
+	return model, series
+}
+
+func (c *haCluster) check() {
+	model, series := c.model()
+	copies := map[string]pairstest.History{}
+	for _, s := range slices.SortedFunc(slices.Values(c.written), func(a, b haSample) int { return cmp.Compare(a.T, b.T) }) {
+		if name := s.Labels.String(); s.Labels.Has("__replica__") && !slices.Contains(c.deleted, s.Labels.Get("id")) {
 			copies[name] = append(copies[name], s.Sample)
 		}
 	}
-	model.Delete(func(shown labels.Labels) bool { return slices.Contains(c.deleted, shown.Get("id")) })
 	views := model.Views()
 	for name, view := range c.before {
 		require.True(c.t, view.Within(0, c.sealed).Equal(views[name].Within(0, c.sealed)), "%s has changed behind the seal", name)

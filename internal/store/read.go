@@ -59,6 +59,9 @@ func (n *Node) serveReads() {
 
 var errHoldsUpWrites = failure.New(failure.Busy, "the query took so long that it kept memory from new samples: try again, select less, or raise the stores' --memory-limit")
 
+// usualDelay is the age of nearly all samples when they are written, with the width of the cells in which their changes are gathered.
+const usualDelay = 30_000
+
 var errSplit = errors.New("a shard split during the scan")
 
 // scan runs a fragment on those of the shards that this store can vouch for. All replicas of a
@@ -99,7 +102,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	}
 	shards := make([]scan.Shard, len(replicas))
 	for i, v := range replicas {
-		shards[i] = scan.Shard{ID: v.id, Samples: v.db, Selections: n.selections, Yield: yield, HiddenBefore: &job.Demand.HiddenBefore, Pin: v.pin}
+		shards[i] = scan.Shard{ID: v.id, Samples: v.db, Selections: n.selections, Yield: yield, HiddenBefore: &job.Demand.HiddenBefore, Pin: v.pin, Open: v.safeTime - usualDelay}
 		result.AsOf = min(result.AsOf, v.safeTime)
 	}
 	if err := account.Reserve(plan.DecodedBytes(job.Fragment)); err != nil {

@@ -55,7 +55,11 @@ func (c Change) cell() cell {
 }
 
 func (c Change) join(other Change) Change {
+	if c.First == 0 || other.First == 0 {
+		c.First, c.Last, other.First, other.Last = 0, 0, 0, 0
+	}
 	return Change{
+		First: min(c.First, other.First), Last: max(c.Last, other.Last),
 		MinT: min(c.MinT, other.MinT), MaxT: max(c.MaxT, other.MaxT),
 		Stamp: max(c.Stamp, other.Stamp), Backfill: c.Backfill || other.Backfill,
 		Lateness: min(c.Lateness, other.Lateness), Shared: Common(c.Shared, other.Shared),
@@ -105,7 +109,7 @@ func (l *changeLog) trim() {
 	}
 	for len(l.cells) > maxChanges {
 		old := slices.Clone(l.list()[maxChanges/2:])
-		slices.SortFunc(old, func(a, b Change) int { return cmp.Compare(a.MaxT, b.MaxT) })
+		slices.SortFunc(old, func(a, b Change) int { return cmp.Or(cmp.Compare(a.MaxT, b.MaxT), cmp.Compare(a.MinT, b.MinT)) })
 		pairs := slices.SortedFunc(slices.Chunk(old, 2), func(a, b Changes) int { return cmp.Compare(growth(a), growth(b)) })
 		pairs, l.sorted = pairs[:len(pairs)*3/4], nil
 		for _, c := range slices.Concat(pairs...) {

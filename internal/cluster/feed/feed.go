@@ -74,6 +74,9 @@ type Change struct {
 	// series have, such as a sender's external labels.
 	Lateness uint8
 	Shared   labels.Labels
+	// First and Last, unless they are 0, bound the samples themselves, where MinT and MaxT are widened by all
+	// that those can change in the merged series of HA groups. Nothing else has then changed.
+	First, Last int64
 }
 
 // LatenessOf is 0 for a sample that is on time at a stamp, and one more for each doubling of its age. Changes

@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // mostHolders is far more stores than have a shard, even in the middle of a move.
@@ -77,7 +78,7 @@ func decodeClass(d *wire.Decoder) Class {
 
 const crowdingUnit = 1.0 / 32
 
-// hasCPU is set in the byte of a reply's Miss if its CPU time, its summaries and its fullest shard follow, as they do from cluster version 4 on.
+// hasCPU is set in the byte of a reply's Miss if its CPU time, its summaries, its fullest shard and what is settled follow, as they do from cluster version 4 on.
 const hasCPU = 1 << 7
 
 type reply struct {
@@ -89,6 +90,7 @@ type reply struct {
 	readIndexes ByShard
 	summaries   ByShard
 	fullest     float64
+	settled     pairs.Settled
 	cost        Cost
 	problem     string
 	miss        Miss
@@ -117,6 +119,10 @@ func encodeReply(s Scan, cost Cost, withCPU bool) []byte {
 		e.Varint(int64(cost.CPU))
 		s.Summaries.encode(&e)
 		e.Varint(int64(s.Fullest))
+		if e.Bool(s.Settled != pairs.Final); s.Settled != pairs.Final {
+			e.Varint(s.Settled.Open)
+			e.Varint(s.Settled.Until)
+		}
 	} else {
 		e.Byte(byte(s.Miss))
 	}
@@ -146,6 +152,9 @@ func decodeReply(b []byte) (reply, error) {
 	}
 	if flagged&hasCPU != 0 {
 		r.cost.CPU, r.summaries, r.fullest = time.Duration(max(d.Varint(), 0)), decodeByShard(d), float64(d.Varint())
+		if r.settled = pairs.Final; d.Bool() {
+			r.settled = pairs.Settled{Open: d.Varint(), Until: d.Varint()}
+		}
 	}
 	r.size, r.worked, r.crowding, r.price = decodeClass(d), time.Duration(d.Varint()), crowdingUnit*float64(d.Byte()), cardinality.DecodePrice(d)
 	if d.Bool() {

@@ -16,7 +16,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // A gather is one job on its way. One goroutine owns it at a time; calls report back
@@ -78,7 +80,7 @@ type target struct {
 
 // newGather returns a gather that has not begun.
 func (s *Scatterer) newGather(ctx context.Context, job Job, routes []route, account *budget.Account) *gather {
-	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, race: new(race), started: time.Now(), result: Result{AsOf: math.MaxInt64}}
+	g := &gather{Scatterer: s, job: job, account: account, requests: account.Scope(), inbox: inbox{account: account, ready: make(chan struct{}, 1)}, race: new(race), started: time.Now(), result: Result{Answer: cardinality.Answer{Settled: pairs.Final}, AsOf: math.MaxInt64}}
 	g.ctx, g.cancel = context.WithCancel(ctx)
 	shards := make([]shardJob, len(routes))
 	g.shards = make([]*shardJob, len(routes))
@@ -353,6 +355,7 @@ func (g *gather) merge(a *attempt, r reply) (err error) {
 		g.result.Count.Add(r.count)
 	}
 	g.result.AsOf, g.result.Ends = min(g.result.AsOf, r.asOf), append(g.result.Ends, r.ends...)
+	g.result.Settled = g.result.Settled.And(r.settled)
 	g.result.ReadIndexes.add(r.readIndexes)
 	g.result.Summaries.add(r.summaries)
 	g.result.Fullest = max(g.result.Fullest, r.fullest, r.price.Series/float64(r.shards.Len()))

@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // An Answer is what some shards make of a fragment.
@@ -22,6 +23,7 @@ type Answer struct {
 	Partial *partial.Partial // of those that ran it; nil if none did
 	Count   *Count           // of those that found it over its cap; nil if none did
 	Price   Price            // of both
+	Settled pairs.Settled    // of the partial
 }
 
 // Shards returns the shards that the answer covers.

@@ -24,7 +24,7 @@ var everything = feed.Changes{{MinT: math.MinInt64, MaxT: math.MaxInt64, Backfil
 // give, they also include those that the value may have and the pin may lack.
 func (v Version) changes(r Reader) feed.Changes {
 	view, since := r.View, v.asOf
-	if r.Role != plan.Alone && !r.hasPin(v.pin) {
+	if v.mayBeAhead(r) {
 		view, since = cmp.Or(r.newest, view), min(since, r.Pin.AsOf)
 		if view.Generation != r.View.Generation || !v.heardIn(view) {
 			return everything
@@ -33,14 +33,21 @@ func (v Version) changes(r Reader) feed.Changes {
 	return view.Changes.Since(since)
 }
 
+// mayBeAhead reports whether the value may have writes that it must not have for the reader.
+func (v Version) mayBeAhead(r Reader) bool { return r.Role != plan.Alone && !r.hasPin(v.pin) }
+
 // touched yields each change in which the extent may differ from what the reader needs, with its steps, from
 // up to but not including to, that can read the change's samples.
 func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	return func(yield func(feed.Change, [2]int) bool) {
 		g := s.grid
 		for _, c := range s.changes(r) {
+			start := c.MinT
+			if c.First != 0 && !s.mayBeAhead(r) { // What is settled says nothing of the writes that the value has already.
+				start = max(start, s.settled.Reach(c.First))
+			}
 			// Clamped first, since a change may span all of time.
-			first := min(max(c.MinT, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
+			first := min(max(start, g.Start-key.Back-1), g.End()+key.Ahead+1) - key.Ahead
 			last := min(max(c.MaxT, g.Start-key.Back-1), g.End()+key.Ahead+1) + key.Back
 			from, to := g.Between(first, last)
 			if from >= to {
@@ -107,6 +114,7 @@ func (s extent) split(r Reader, key plan.Key) iter.Seq2[extent, freshness] {
 			part := extent{s.grid.Slice(run[0], run[1]), s.Version}
 			if state == clean {
 				part.Version = s.confirmed(r)
+				part.settled = s.settled.Through(part.grid.End()+key.Ahead, r.View.Heard)
 			}
 			if !yield(part, state) {
 				return

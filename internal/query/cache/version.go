@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // While a sender writes, the steps that it touches are never up to date, so they are served stale for a while.
@@ -58,6 +59,8 @@ type Version struct {
 	series int64
 	// shards is the most that one of its reads asked, or 0 if that is not known.
 	shards int64
+	// settled says how far back a sample of an HA group can change the value. It is not sent to other nodes, nor kept on disk.
+	settled pairs.Settled
 }
 
 // VersionOfRead returns the version of a read that began at started and has just
@@ -82,6 +85,12 @@ func (v Version) At(pin *feed.Pin) Version {
 	return v
 }
 
+// Settled returns the version of a value of which the stores have said that.
+func (v Version) Settled(s pairs.Settled) Version {
+	v.settled = s
+	return v
+}
+
 // heardIn reports whether a view has the changes of all writes in the value, provided that it is as new as the value.
 func (v Version) heardIn(view *feed.View) bool { return v.unheard == 0 || v.unheard < view.Heard }
 
@@ -99,7 +108,7 @@ func (v Version) without(c feed.Change, r Reader) freshness {
 	}
 	// All that the value lacks was written at asOf or later. It is late only if the wall clocks say so too.
 	leastAge := lateAge.Milliseconds() + r.View.Ahead
-	late := v.asOf > math.MinInt64+leastAge && c.MaxT < v.asOf-leastAge
+	late := v.asOf > math.MinInt64+leastAge && cmp.Or(c.Last, c.MaxT) < v.asOf-leastAge
 	// The value's age leaves out how far reports and followers trailed when it was read. Its stamp does not.
 	due := min(r.View.Due, r.Pin.AsOf)
 	switch {
@@ -147,7 +156,7 @@ const anyPin = math.MaxUint64
 
 // constant returns the version of a value that has read nothing.
 func constant(now time.Time) Version {
-	return Version{asOf: math.MaxInt64, watermark: math.MaxUint64, pin: anyPin, since: now, began: now}
+	return Version{asOf: math.MaxInt64, watermark: math.MaxUint64, pin: anyPin, since: now, began: now, settled: pairs.Final}
 }
 
 func (v Version) and(other Version) Version {
@@ -165,6 +174,7 @@ func (v Version) and(other Version) Version {
 		v.pin = 0
 	}
 	v.cost, v.series, v.shards = max(v.cost, other.cost), max(v.series, other.series), max(v.shards, other.shards)
+	v.settled = v.settled.And(other.settled)
 	return v
 }
 

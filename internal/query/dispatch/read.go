@@ -152,7 +152,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	}
 	r.Record(stage)
 	r.Payer.Charge(running.Cost{Series: stage.Series})
-	version := cache.VersionOfRead(pin.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), max(stage.Series, 1)).From(asked.Len()).At(pin)
+	version := cache.VersionOfRead(pin.AsOf, sent, time.Duration(result.Price.CPU*float64(time.Second)), max(stage.Series, 1)).From(asked.Len()).At(pin).Settled(result.Settled)
 	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes, bearingOf(result, asked.Len())}, nil
 }
 

@@ -14,7 +14,7 @@ type hold struct {
 // findHolds looks at the series at each event, at each turn that can matter, and when a marker has waited long enough.
 func (m *Merger) findHolds() {
 	m.holds, m.front = m.holds[:0], nil
-	for again, rankedUntil := latest, earliest; ; {
+	for again, rankedUntil, isOpen := latest, earliest, false; ; {
 		t := min(again, m.plain.timeOf(m.plain.taken))
 		for i := range m.readers {
 			r := &m.readers[i]
@@ -22,6 +22,10 @@ func (m *Merger) findHolds() {
 			if turn := r.nextTurn(); turn < r.last.T+memory {
 				t = min(t, turn)
 			}
+		}
+		if !isOpen && (t >= m.Open || t == latest) {
+			isOpen = true
+			m.settle()
 		}
 		if t == latest {
 			return

@@ -30,6 +30,8 @@ const Made = -1
 type Merger struct {
 	// Past is of the series being merged. It may be nil if the copies are whole.
 	Past Past
+	// The caller sets Open, and each merge sets Until for its window.
+	Settled
 
 	known   int64 // the copies have all their samples from this time on
 	kind    Kind

@@ -245,6 +245,39 @@ func TestAQuickMergeEqualsTheModel(t *testing.T) {
 	})
 }
 
+// Caches rest on this. Some samples from a time on are held back, a window is read, and then they come.
+func TestLaterSamplesChangeNothingThatAMergeCallsSettled(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		turns := d.turnsBy(d.length * 2)
+		after := pairstest.View(d.copies, d.kind, turns)
+		for range 100 {
+			merger, first, odds := pairs.Merger{Settled: pairs.Settled{Open: d.Int64N(d.length)}}, int64(math.MaxInt64), 1+d.IntN(3)
+			copies, own := map[pairs.Source]pairstest.History{}, map[pairs.Group]pairs.Turns{}
+			for _, source := range slices.SortedFunc(maps.Keys(d.copies), func(a, b pairs.Source) int { return cmp.Compare(a.Value(), b.Value()) }) {
+				from := merger.Open + d.Int64N(3*d.interval)
+				copies[source] = slices.DeleteFunc(slices.Clone(d.copies[source]), func(s pairstest.Sample) bool {
+					isHeld := s.T >= from && d.IntN(odds) == 0
+					if isHeld {
+						first = min(first, s.T)
+					}
+					return isHeld
+				})
+			}
+			// Later turns are a change of their own, and are nearly always absent at the present.
+			for group, all := range turns {
+				own[group] = slices.DeleteFunc(slices.Clone(all), func(turn pairs.Turn) bool { return turn.From > merger.Open+3*d.interval+2*pairs.Hindsight })
+			}
+			mint, maxt := merger.Open-pairs.Hindsight-d.Int64N(d.interval), merger.Open+d.Int64N(3*d.interval)-d.interval
+			before, ok := pairstest.Quick(&merger, copies, d.kind, own, math.MinInt64, mint, maxt)
+			if !ok || d.IntN(2) == 0 {
+				before = pairstest.Merge(&merger, copies, d.kind, own, mint, maxt)
+			}
+			end := min(maxt, merger.Reach(first)-1)
+			requireSame(t, after.Within(mint, end), before.Within(mint, end))
+		}
+	})
+}
+
 // A leader's sample shows for one lookback, and keeps no standby waiting after that.
 func TestASlowStretchIsNotAloneOnceItsLastSampleIsStale(t *testing.T) {
 	a, b := pairs.Source{Group: 1, Sender: "a"}, pairs.Source{Group: 1, Sender: "b"}

@@ -34,6 +34,7 @@ func (m *Merger) Quick(dst []Pick, copies []Copy, kind Kind, known, mint, maxt i
 	if !ok {
 		return dst, false
 	}
+	m.settleQuick(copies, changesHands)
 	shown, newest := leading{ends: true}, m.leading[0]
 	for _, e := range m.leading {
 		switch {

@@ -86,6 +86,7 @@ func (r *Reader) aimMerger(v *View) {
 		m.leadership = leadership{}
 	}
 	m.newest, m.triedStretches, m.terms = v.newest(), false, m.terms[:0]
+	m.rule.Open = v.settling.open.Load()
 	clear(m.validities)
 }
 
@@ -187,6 +188,9 @@ func (r *Reader) mergeByRule(times timeRange) error {
 		part := timeRange{times.from, times.from}.widened(0, atOnce-1).clip(times)
 		if err := r.pick(part); err != nil {
 			return err
+		}
+		if m.rule.Reach(m.rule.Open) <= part.to {
+			r.view.settling.note(m.rule.Settled)
 		}
 		if r.takePicks(); part.to == times.to {
 			break

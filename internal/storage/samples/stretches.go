@@ -173,6 +173,7 @@ func (r *Reader) aloneIn(l lead, id ID, place int, even chunk.Even, isLast bool,
 		m := r.merger
 		if isLast && m.newest <= m.leader.MaxT && s.Alone(times.from, times.to, l.from, l.until, m.newest) ||
 			isLast && s.Alone(times.from, times.to, l.from, l.until, r.lastBeside(id, place, s.Last)) {
+			r.view.settling.note(pairs.Settled{Open: m.rule.Open, Until: s.Last + 1}) // A run may have begun since.
 			return times
 		}
 		times.to = s.Last

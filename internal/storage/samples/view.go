@@ -120,6 +120,8 @@ type viewState struct {
 	shown  uint64 // if so, the samples of undo records after this number are hidden
 	turns  *Turns
 
+	settling settling // see OpenFrom
+
 	lease       mapped.Lease
 	indexOnce   sync.Once
 	leasedIndex index.Index // see index

@@ -35,6 +35,7 @@ func Answer(ctx context.Context, f *plan.Fragment, shards []Shard, account *budg
 		// Series and CPU are known to be over the cap before anything runs, and bytes soon after.
 		if err = schedule(s.prepare); err == nil {
 			answer.Partial, err = s.finish()
+			answer.Settled = s.settled()
 		}
 		if answer.Price = s.price; !errors.Is(err, budget.ErrOverQuota) {
 			return answer, err

@@ -38,6 +38,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/promql/partial"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -53,6 +54,8 @@ type Shard struct {
 	HiddenBefore *int64
 	// Pin, unless it is 0, is the index of the last log entry whose samples the scan may see.
 	Pin uint64
+	// Open, unless it is 0, is the time from which on samples are expected: see pairs.Settled.
+	Open int64
 }
 
 // A Scan is one fragment on one store.
@@ -114,11 +117,23 @@ func (s *Scan) openViews() (err error) {
 		if shard.HiddenBefore != nil {
 			view.HideBefore(*shard.HiddenBefore)
 		}
+		if shard.Open != 0 && s.fragment.Root != nil {
+			view.OpenFrom(shard.Open)
+		}
 		if shard.Pin != 0 {
 			err = cmp.Or(err, view.Pin(shard.Pin))
 		}
 	}
 	return err
+}
+
+// settled is of all that the scan has read.
+func (s *Scan) settled() pairs.Settled {
+	all := pairs.Final
+	for i := range s.parts {
+		all = all.And(s.parts[i].view.Settled())
+	}
+	return all
 }
 
 // catch is deferred wherever the scan reads its views, inside upstream.Recover. It turns damage into an error.

@@ -30,6 +30,9 @@ func (r *reach) widen(c Change) Change {
 	if r == nil {
 		return c
 	}
+	if !c.Backfill && c.MaxT != math.MaxInt64 { // as it is for a change of the turns
+		c.First, c.Last = c.MinT, c.MaxT
+	}
 	if c.MinT > r.floor {
 		c.MinT = r.final(c.MinT-1) + 1
 	}

@@ -820,6 +820,8 @@ type Change struct {
 	Backfill      bool                   `protobuf:"varint,4,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	Lateness      uint32                 `protobuf:"varint,5,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	Shared        []byte                 `protobuf:"bytes,6,opt,name=shared,proto3" json:"shared,omitempty"` // as wire.Encoder.Labels writes them
+	First         int64                  `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
+	Last          int64                  `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -894,6 +896,20 @@ func (x *Change) GetShared() []byte {
 		return x.Shared
 	}
 	return nil
+}
+
+func (x *Change) GetFirst() int64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Change) GetLast() int64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
 }
 
 // A Pin goes from one query node to another, with a task of a query.
@@ -1297,14 +1313,16 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x03R\x05ended\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\x98\x01\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xc2\x01\n" +
 	"\x06Change\x12\x13\n" +
 	"\x05min_t\x18\x01 \x01(\x03R\x04minT\x12\x13\n" +
 	"\x05max_t\x18\x02 \x01(\x03R\x04maxT\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x1a\n" +
 	"\bbackfill\x18\x04 \x01(\bR\bbackfill\x12\x1a\n" +
 	"\blateness\x18\x05 \x01(\rR\blateness\x12\x16\n" +
-	"\x06shared\x18\x06 \x01(\fR\x06shared\"d\n" +
+	"\x06shared\x18\x06 \x01(\fR\x06shared\x12\x14\n" +
+	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
+	"\x04last\x18\b \x01(\x03R\x04last\"d\n" +
 	"\x03Pin\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x03R\x04asOf\x12\x14\n" +
 	"\x05least\x18\x02 \x03(\x04R\x05least\x12\x14\n" +
