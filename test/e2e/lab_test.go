@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -70,6 +71,20 @@ func TestLoadFromColdThroughAFaultAndARestart(t *testing.T) {
 	require.NotNil(t, report.Restart)
 	require.Positive(t, report.Checks.Answers)
 	require.Empty(t, report.Checks.Wrong)
+}
+
+func TestLoadFromPairsSeesOnlyTheLeadersSamples(t *testing.T) {
+	t.Parallel()
+	dir := t.TempDir()
+	harness.MustRun(t, lab("seed", "--dir", dir, "--stores", "3", "--history", "1h", "--short-history", "1m", "--pairs")...)
+	c := harness.UpIn(t, dir)
+	began := time.Now()
+	_, report := runLoad(t, dir, "--mix", "day", "--rate", "10", "--rule-rate", "5", "--writes", "long",
+		"--no-late-region", "--fault", "none", "--warm-up", "1s", "--duration", "5s", "--checks", "20")
+	require.Positive(t, report.Checks.Answers)
+	require.Empty(t, report.Checks.Wrong)
+	live := fmt.Sprintf(`count by (__replica__) (timestamp(http_requests_total{__replica__=~".+"}) > %d)`, began.Unix())
+	require.Len(t, c.Strong().Query(live, time.Now()).Vector(), 2)
 }
 
 // slowLink passes each write on after a delay, and loses the answer to one in five.

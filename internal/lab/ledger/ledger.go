@@ -115,6 +115,8 @@ type Ledger struct {
 	Bytes   int64 `json:"bytes"`
 	// Linked says that a shard's replicas were seeded as links to the same files.
 	Linked bool `json:"linked"`
+	// Pairs says that each of the fleet's clusters has the senders of Pair.
+	Pairs bool `json:"pairs,omitempty"`
 
 	dir string
 }

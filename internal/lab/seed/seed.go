@@ -54,6 +54,8 @@ type Seeder struct {
 	Owner func(dataset.Series) string
 	// Placement becomes the cluster's setting; 0 leaves that at its default.
 	Placement placement.Mode
+	// Pairs has the senders of ledger.Pair send every series. It does not go with Owner.
+	Pairs bool
 }
 
 // stored returns the labels that a series has on the stores.
@@ -128,7 +130,7 @@ func (s Seeder) found(data string, t *topology.Topology, name string) error {
 }
 
 func (s Seeder) finish(built Size, linked bool) (*ledger.Ledger, error) {
-	l := &ledger.Ledger{Spec: s.Fleet.Spec(), Seeded: s.Through, Samples: built.Samples, Bytes: built.Bytes, Linked: linked}
+	l := &ledger.Ledger{Spec: s.Fleet.Spec(), Seeded: s.Through, Samples: built.Samples, Bytes: built.Bytes, Linked: linked, Pairs: s.Pairs}
 	return l, errors.Join(s.removeScratch(), l.Create(s.Dir))
 }
 
@@ -142,6 +144,7 @@ func (s Seeder) build(ctx context.Context, t *topology.Topology, wanted topology
 	}
 	p := newPlacer(t, s.Placement)
 	series := s.deal(p, wanted)
+	groups, turns := s.groups()
 	var work int64
 	for _, held := range series {
 		for _, one := range held {
@@ -155,8 +158,11 @@ func (s Seeder) build(ctx context.Context, t *topology.Topology, wanted topology
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for id := range wanted.All() {
 		group.Go(func() error {
-			size, err := s.buildShard(ctx, s.scratch(id), series[id], bar)
-			if err == nil && (p.planner != nil || s.Placement != 0) {
+			size, err := s.buildShard(ctx, s.scratch(id), series[id], turns, bar)
+			if err == nil && s.Pairs {
+				err = shard.SeedGroups(s.scratch(id), shard.Owner{Cluster: t.Cluster, Shard: id}, p.layout.Range(id), groups, turns)
+			}
+			if err == nil && (p.planner != nil || s.Placement != 0 || s.Pairs) {
 				err = shard.SeedPlacement(s.scratch(id), shard.Owner{Cluster: t.Cluster, Shard: id}, p.layout.Range(id), p.settings, p.table)
 			}
 			mu.Lock()
@@ -230,27 +236,38 @@ func (s Seeder) appendNewcomers(dst []newcomer, t *dataset.Target, matchers []*l
 	return dst
 }
 
-func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Series, bar *progress.Bar) (size Size, err error) {
-	builder, err := samples.NewBuilder(dir, s.flushes(series)...)
+func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Series, turns *samples.Turns, bar *progress.Bar) (size Size, err error) {
+	builder, err := samples.NewBuilder(dir, s.flushes(slices.Repeat(series, len(s.senders())))...)
 	if err != nil {
 		return size, err
 	}
+	builder.Turns = turns
 	var ts []int64
 	var vs []float64
-	for _, one := range series {
+	add := func(one dataset.Series, sender ledger.Sender) error {
 		if one.Native() {
-			times, histograms := one.Histograms(math.MinInt64, s.Through.Of(one))
+			times, histograms := sender.Histograms(one, math.MinInt64, s.Through.Of(one))
 			size.Samples += int64(len(times))
-			err = builder.AddHistograms(s.stored(one), times, histograms)
-		} else {
-			ts, vs = one.Append(ts[:0], vs[:0], math.MinInt64, s.Through.Of(one))
-			size.Samples += int64(len(ts))
-			err = builder.Add(s.stored(one), ts, vs)
+			return builder.AddHistograms(s.copyOf(one, sender), times, histograms)
 		}
-		if err := cmp.Or(err, ctx.Err()); err != nil {
-			return size, err
+		ts, vs = sender.Floats(one, ts, vs, math.MinInt64, s.Through.Of(one))
+		size.Samples += int64(len(ts))
+		return builder.Add(s.copyOf(one, sender), ts, vs)
+	}
+	for len(series) > 0 { // Each sender brings all of a target's series at once.
+		n := slices.IndexFunc(series, func(one dataset.Series) bool { return one.Target != series[0].Target })
+		if n < 0 {
+			n = len(series)
 		}
-		bar.Add(s.effort(one))
+		for _, sender := range s.senders() {
+			for _, one := range series[:n] {
+				if err := cmp.Or(add(one, sender), ctx.Err()); err != nil {
+					return size, err
+				}
+				bar.Add(s.effort(one) / int64(len(s.senders())))
+			}
+		}
+		series = series[n:]
 	}
 	if err := builder.Finish(shard.Founding); err != nil {
 		return size, err
@@ -263,6 +280,6 @@ func (s Seeder) buildShard(ctx context.Context, dir string, series []dataset.Ser
 // index included, and removes it again.
 func (s Seeder) Weigh(ctx context.Context, shards int, matchers ...*labels.Matcher) (Size, error) {
 	series := s.deal(plainPlacer(shards), topology.SetOf(0), matchers...)[0]
-	size, err := s.buildShard(ctx, s.scratch(0), series, progress.New(io.Discard, "", 0))
+	size, err := s.buildShard(ctx, s.scratch(0), series, nil, progress.New(io.Discard, "", 0))
 	return size, errors.Join(err, s.removeScratch())
 }

@@ -75,10 +75,22 @@ func (q *queue) run(ctx context.Context, phase time.Duration) error {
 // flush sends what is still missing in (from, to].
 func (q *queue) flush(ctx context.Context, from, to int64) error {
 	q.advance(&q.sent, to)
+	for _, sender := range q.writer.senders {
+		if err := q.send(ctx, sender, from, to); err != nil {
+			return err
+		}
+	}
+	q.advance(&q.acknowledged, to)
+	return nil
+}
+
+// send is flush for one sender.
+func (q *queue) send(ctx context.Context, sender ledger.Sender, from, to int64) error {
+	mint, maxt := from+1-sender.Delay, to-sender.Delay
 	var pending []dataset.Series
 	for _, slot := range q.slots {
-		for target := range q.writer.Fleet.TargetsIn(slot, from+1, to) {
-			if !target.Sampled(from+1, to) {
+		for target := range q.writer.Fleet.TargetsIn(slot, mint, maxt) {
+			if !target.Sampled(mint, maxt) {
 				continue
 			}
 			for _, family := range q.families {
@@ -88,17 +100,20 @@ func (q *queue) flush(ctx context.Context, from, to int64) error {
 	}
 	for len(pending) > 0 {
 		e := <-q.writer.encoders
+		e.sender = sender
 		rest := e.fill(pending, &q.acknowledged, to)
 		samples, request := e.batch.Samples(), e.batch.Take()
 		q.writer.encoders <- e
 		last := pending[len(pending)-len(rest)-1]
 		receipt := ledger.Receipt{Began: time.Now(), Share: q.writer.Share, Families: q.families, First: pending[0].Position(), Last: last.Position(), Through: to}
+		if sender.Delay > 0 { // No query sees a standby's samples.
+			receipt.Families = nil
+		}
 		if err := q.deliver(ctx, request, samples, receipt); err != nil {
 			return err
 		}
 		pending = rest
 	}
-	q.advance(&q.acknowledged, to)
 	return nil
 }
 
@@ -109,17 +124,17 @@ func (q *queue) advance(f *ledger.Frontier, to int64) {
 }
 
 type encoder struct {
-	replica string
-	batch   client.Batch
-	pairs   []labels.Label
-	ts      []int64
-	vs      []float64
+	sender ledger.Sender
+	batch  client.Batch
+	pairs  []labels.Label
+	ts     []int64
+	vs     []float64
 }
 
 // labelsOf returns a series' labels as they are sent. They are valid until the next call.
 func (e *encoder) labelsOf(s dataset.Series) []labels.Label {
-	if e.pairs = s.AppendLabels(e.pairs[:0]); e.replica != "" {
-		e.pairs = slices.Insert(e.pairs, 1, labels.Label{Name: "__replica__", Value: e.replica}) // Only the name sorts before it.
+	if e.pairs = s.AppendLabels(e.pairs[:0]); e.sender.Replica != "" {
+		e.pairs = slices.Insert(e.pairs, 1, labels.Label{Name: ledger.ReplicaLabel, Value: e.sender.Replica}) // Only the name sorts before it.
 	}
 	return e.pairs
 }
@@ -129,10 +144,10 @@ func (e *encoder) fill(series []dataset.Series, after *ledger.Frontier, to int64
 	for ; len(series) > 0 && e.batch.Samples() < batchSamples; series = series[1:] {
 		s := series[0]
 		if s.Native() {
-			if ts, hs := s.Histograms(after.Of(s)+1, to); len(ts) > 0 {
+			if ts, hs := e.sender.Histograms(s, after.Of(s)+1, to); len(ts) > 0 {
 				e.batch.AddHistograms(e.labelsOf(s), ts, hs)
 			}
-		} else if e.ts, e.vs = s.Append(e.ts[:0], e.vs[:0], after.Of(s)+1, to); len(e.ts) > 0 {
+		} else if e.ts, e.vs = e.sender.Floats(s, e.ts, e.vs, after.Of(s)+1, to); len(e.ts) > 0 {
 			e.batch.Add(e.labelsOf(s), e.ts, e.vs)
 		}
 	}

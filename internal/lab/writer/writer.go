@@ -41,7 +41,7 @@ type Config struct {
 	BackfillOnly bool
 	// FloatsOnly leaves out native histograms, for a server that has none.
 	FloatsOnly bool
-	// Replica, if set, makes it that sender of an HA pair in each of the fleet's clusters.
+	// Replica, if set, makes it that sender of an HA pair in each of the fleet's clusters. Otherwise it is both senders, if the Ledger has Pairs.
 	Replica string
 	Logger  *slog.Logger
 }
@@ -60,7 +60,8 @@ type Status struct {
 // A Writer sends one share of a fleet over several queues.
 type Writer struct {
 	Config
-	queues []*queue
+	senders []ledger.Sender
+	queues  []*queue
 	// encoders bounds the queues that hold an uncompressed batch.
 	encoders chan *encoder
 
@@ -80,8 +81,11 @@ func New(c Config) *Writer {
 		c.Until = math.MaxInt64
 	}
 	w := &Writer{Config: c, encoders: make(chan *encoder, runtime.GOMAXPROCS(0))}
+	if w.senders = []ledger.Sender{{Replica: c.Replica}}; c.Replica == "" && c.Ledger != nil && c.Ledger.Pairs {
+		w.senders = ledger.Pair
+	}
 	for range cap(w.encoders) {
-		w.encoders <- &encoder{replica: c.Replica}
+		w.encoders <- &encoder{}
 	}
 	for region := range dataset.Regions {
 		w.addQueues(region)

@@ -44,6 +44,21 @@ func (l *lane) lives(t int64) bool {
 	return t <= l.until
 }
 
+// Healthy returns the Ledger of senders that have had a pulse in every second between two times, and rank in the given order.
+func Healthy(from, through int64, order ...Sender) *Ledger {
+	l := &Ledger{}
+	for _, sender := range order {
+		one := &lane{sender: sender}
+		for t := max(from, through-longestLife-memory); t <= through; t += second {
+			one.pulses.add(t)
+		}
+		place, _ := l.find(sender)
+		l.lanes = slices.Insert(l.lanes, place, one)
+	}
+	l.turns = Turns{{From: Pulse(from), Found: Pulse(from), Order: order}}
+	return l
+}
+
 // Turns returns the present turns. Later calls of the Ledger's methods leave them as they are.
 func (l *Ledger) Turns() Turns { return l.turns }
 

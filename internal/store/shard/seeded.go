@@ -2,10 +2,14 @@ package shard
 
 import (
 	"cmp"
+	"math"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -43,4 +47,15 @@ func (m *Machine) founded(offered settings.Settings) settings.Settings {
 		offered.BornWithRows = false
 	}
 	return offered
+}
+
+// SeedGroups gives a seeded shard, whose series are copies, the turns of their groups. Those are of no tenant.
+func SeedGroups(dir string, owner Owner, owned topology.Range, ledgers map[pairs.Group]*pairs.Ledger, turns *samples.Turns) error {
+	return editState(dir, Config{Owner: owner, FirstRange: owned}, func(m *Machine) {
+		m.reachBack.Store(&reach{floor: math.MinInt64 + pairs.Hindsight})
+		m.groups.turns = turns
+		for id, ledger := range ledgers {
+			m.groups.add(id, &haGroup{Ledger: *ledger, tenant: xxhash.Sum64String("")})
+		}
+	})
 }
