@@ -24,7 +24,7 @@ func (e *Ends) Watch(mint, maxt int64) {
 	}
 }
 
-// Watches reports whether Watch has been called. Samples must then come by AddChunk or AddSamples.
+// Watches reports whether Watch has been called. Samples must then come by AddChunk or AddSamples, or by Add after WatchPunctual.
 func (e *Ends) Watches() bool { return e.watches }
 
 // LastEven returns the even part with which a watched series ends, if it does.
@@ -46,10 +46,39 @@ func (e *Ends) suspend(i int) {
 	e.watched[i].last, e.watched[i].state = e.evenness.open, e.evenness.state
 }
 
+// WatchPunctual takes in some samples of series i, which are at a fixed interval and in the watched times.
+func (e *Ends) WatchPunctual(i int, first, last, interval int64) {
+	// They mostly begin the series, or go on at the same pace.
+	switch w := &e.watched[i]; {
+	case w.newest == math.MinInt64 && first < last:
+		w.last.First, w.last.Last, w.last.MinGap, w.last.MaxGap, w.state, w.newest = first, last, interval, interval, evenListed, last
+	case w.state == evenListed && w.newest == w.last.Last && first-w.newest == interval && w.last.MinGap <= interval && interval <= w.last.MaxGap:
+		w.last.Last, w.newest = last, last
+	default:
+		part := Even{first, last, interval, interval}
+		if first == last {
+			part.MinGap, part.MaxGap = math.MaxInt64, 0
+		}
+		e.resume(i, first, last)
+		e.evenness.add(part)
+		e.suspend(i)
+	}
+}
+
 func (e *Ends) watchRun(i int, body []byte) {
-	e.resume(i, e.run.minT, e.run.maxT)
-	e.run.open(body)
-	e.evenness.addRun(&e.run)
+	h, r := (*[headerSize]byte)(body), &e.run
+	interval := int64(le.Uint32(h[atInterval:]))
+	if le.Uint16(h[atHoles:]) == 0 && h[atFlags]&(someLate|allLate) == 0 && interval > 0 && r.maxT <= e.evenness.maxt {
+		first := r.minT
+		if first < e.evenness.mint {
+			first += (e.evenness.mint - first + interval - 1) / interval * interval
+		}
+		e.WatchPunctual(i, first, r.maxT, interval)
+		return
+	}
+	e.resume(i, r.minT, r.maxT)
+	r.open(body)
+	e.evenness.addRun(r)
 	e.suspend(i)
 }
 

@@ -82,7 +82,8 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 	var led []ID
 	at := 0
 	for n, id := range ids {
-		if at = k.place(id, at); sources[k.members[at].source].throughout && v.hasOnlyStandbys(at, sources, around) {
+		at = k.place(id, at)
+		if m := &k.members[at]; sources[m.source].throughout && (m.isTwin || v.hasOnlyStandbys(at, sources, around)) {
 			if led == nil {
 				led = make([]ID, 0, (len(ids)-n+1)/2)
 			}
@@ -94,6 +95,10 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 	for i, id := range led {
 		at = k.place(id, at)
 		places[i] = int32(at)
+		if m := &k.members[at]; m.isTwin {
+			taken[m.next/64] |= 1 << (m.next % 64)
+			continue
+		}
 		for other := at; other != at || taken[at/64]>>(at%64)&1 == 0; other = int(k.members[other].next) {
 			if k.members[other].dotted == k.members[at].dotted {
 				taken[other/64] |= 1 << (other % 64)

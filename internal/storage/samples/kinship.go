@@ -36,6 +36,7 @@ type member struct {
 	source int32
 	kind   pairs.Kind
 	dotted bool // its le is the spelling that ends in ".0"
+	isTwin bool // its family is just two copies, of one group and one spelling
 }
 
 // A source is a pairs.Source whose sender is in a kin's text.
@@ -214,6 +215,12 @@ func (k *kin) fill(old, added *kin) {
 			k.splice(ring, at)
 			delete(rings, k.members[at].family)
 		}
+	}
+	for at := range k.members {
+		m := &k.members[at]
+		twin := &k.members[m.next]
+		a, b := k.source(m), k.source(twin)
+		m.isTwin = twin != m && int(twin.next) == at && m.dotted == twin.dotted && a.Group == b.Group && a.Sender != "" && b.Sender != "" && !a.StandIn && !b.StandIn
 	}
 }
 

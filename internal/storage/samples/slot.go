@@ -160,12 +160,17 @@ func (f *slotFloats) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64
 // addEnds adds the samples to series i of e. It may overwrite r's series.
 func (f *slotFloats) addEnds(i int, e *chunk.Ends, r *Reader) {
 	const fewSteps = 2 // beyond which it is quicker to add up the columns once
-	if f.slotState&hasMarker != 0 || e.Grid.Len > fewSteps || e.Watches() {
+	if f.slotState&hasMarker != 0 || e.Grid.Len > fewSteps || e.Watches() && f.times.width != noWidth {
 		mint, maxt := e.Bounds()
 		if r.T, r.V = f.decode(mint, maxt, r.T[:0], r.V[:0]); len(r.T) > 0 {
 			e.AddSamples(i, r.T, r.V)
 		}
 		return
+	}
+	if e.Watches() {
+		if lo, hi, first, last := f.clip(e.Bounds()); lo <= hi {
+			e.WatchPunctual(i, first, last, f.interval())
+		}
 	}
 	for step := range e.Grid.Len {
 		if lo, hi, first, last := f.clip(e.Window(step)); lo <= hi {

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/lab/ledger"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -55,11 +57,11 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 	dir := filepath.Join(b.TempDir(), "shard")
 	builder, err := samples.NewBuilder(dir)
 	require.NoError(b, err)
-	var ledger pairs.Ledger
+	var pulses pairs.Ledger
 	for n, name := range w.senders {
 		for i := range 20 {
 			ts, _ := w.scrapes(shard, i, n)
-			ledger.Add(sourceOf("x", name).Sender, ts...)
+			pulses.Add(sourceOf("x", name).Sender, ts...)
 		}
 	}
 	shown := func(i int) labels.Labels {
@@ -73,8 +75,8 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 		for n := range w.senders {
 			ts[n], vs[n] = w.scrapes(shard, i, n)
 		}
-		for t := ledger.Turns()[0].From; t <= benchEnd; {
-			leader, _, until := ledger.Turns().Leader(t)
+		for t := pulses.Turns()[0].From; t <= benchEnd; {
+			leader, _, until := pulses.Turns().Leader(t)
 			n := slices.Index(w.senders, leader.Labels().Get(replicaLabel))
 			first, _ := slices.BinarySearch(ts[n], t)
 			end, _ := slices.BinarySearch(ts[n], until)
@@ -91,7 +93,7 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 			ts, vs := w.scrapes(shard, i, n)
 			require.NoError(b, builder.Add(copyOf(shown(i), sourceOf("x", w.senders[n])), ts, vs))
 		}
-		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: ledger.Turns()}}
+		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: pulses.Turns()}}
 	}
 	require.NoError(b, builder.Finish(samples.Checkpoint{}))
 	db, err := samples.Open(dir, samples.Options{})
@@ -104,6 +106,16 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 // BenchmarkPairs compares the series of an HA pair with their twins, which have the same samples and no sender. It asks the two in turn.
 func BenchmarkPairs(b *testing.B) {
 	const hour, flagship = 60 * minute, `sum by (region) (rate(x_total[5m]))`
+	b.Run("fresh", func(b *testing.B) {
+		const text = `sum by (region) (rate(http_requests_total[%s]))`
+		both := freshPairs(b)
+		b.Run("hour", func(b *testing.B) {
+			timeInTurn(b, both, suite.Query{Text: fmt.Sprintf(text, "1m"), Start: benchEnd - hour, End: benchEnd, Step: minute / 4})
+		})
+		b.Run("instant", func(b *testing.B) {
+			timeInTurn(b, both, suite.Query{Text: fmt.Sprintf(text, "5m"), Start: benchEnd, End: benchEnd})
+		})
+	})
 	pair := []string{"a", "b"}
 	for _, w := range []pairWeek{
 		{"group_of_one", pair[:1], 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0}, {"failing", pair, 0, 1000},
@@ -131,6 +143,29 @@ func BenchmarkPairs(b *testing.B) {
 			}
 		})
 	}
+}
+
+// freshPairs returns the lab's fleet, with its late scrapes, failures and new targets, in heads and small blocks: from a pair, and without a sender.
+func freshPairs(b *testing.B) (both [2]cluster) {
+	fleet, err := dataset.New(dataset.Spec{Size: "small", Seed: 2, End: benchEnd})
+	require.NoError(b, err)
+	const from = benchEnd - 3*60*minute
+	series := slices.Collect(fleet.Select(from, benchEnd, labels.MustNewMatcher(labels.MatchEqual, "__name__", "http_requests_total")))
+	var copies, plain []history
+	for _, sender := range ledger.Pair {
+		for _, s := range series[:len(series)/topology.Replicas*topology.Replicas] { // so that copies are dealt alike
+			ts, vs := sender.Floats(s, nil, nil, from, benchEnd-2_000)
+			if copies = append(copies, history{copyOf(s.Labels(), sourceOf("x", sender.Replica)), ts, vs}); sender.Delay == 0 {
+				plain = append(plain, history{s.Labels(), ts, vs})
+			}
+		}
+	}
+	both = [2]cluster{freshCluster(b, copies), freshCluster(b, plain)}
+	turns := pairs.Healthy(from, benchEnd, sourceOf("x", "a").Sender, sourceOf("x", "b").Sender).Turns()
+	for _, shard := range both[0].Shards {
+		shard.Samples.SetTurns(&samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: turns}})
+	}
+	return both
 }
 
 // timeInTurn reports the median CPU time of a query's fragments in two clusters, and the median of their ratio.
