@@ -124,6 +124,7 @@ func BenchmarkPairs(b *testing.B) {
 			var both [2]cluster
 			for i := range both {
 				both[i] = newCluster(b, 0, 1)
+				both[i].Summarized = false
 				selections := scan.NewSelections(1 << 30)
 				for shard := range topology.Replicas {
 					both[i].Shards = append(both[i].Shards, scan.Shard{ID: shard, Samples: w.open(b, shard, i == 1), Selections: selections})

@@ -58,6 +58,7 @@ func seededCluster(b *testing.B, name string, spec dataset.Spec, flushes ...int6
 		require.NoError(b, err)
 	}
 	c, selections := newCluster(b, 0, 1), scan.NewSelections(1<<30)
+	c.Summarized = false
 	for _, name := range stores {
 		for _, id := range t.ShardsOn(name) {
 			db, err := samples.Open(store.SamplesDir(filepath.Join(dir, name), id), samples.Options{})
