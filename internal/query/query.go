@@ -421,7 +421,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 		return root.Sources{Stores: read}
 	}
 	awaitCore := func(ctx context.Context) (func(), error) {
-		return n.queue.AwaitCore(ctx, read.Tenants, read.Request.Client)
+		return n.queue.AwaitCoreForRows(ctx, read.Tenants, read.Request.Client)
 	}
 	return root.Sources{Stores: read, Cache: n.cache, AwaitCore: awaitCore, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
 		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,

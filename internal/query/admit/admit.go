@@ -31,7 +31,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// A Queue has a lane for each class of read, one for this node's memory, and two for its cores. It is safe for concurrent use.
+// A Queue has a lane for each class of read, one for this node's memory, and three for its cores. It is safe for concurrent use.
 type Queue struct {
 	// PutOff, unless it is nil, tells the stores that nobody waits for a ticket's jobs. It must not block.
 	PutOff func(scatter.Ticket)
@@ -43,7 +43,7 @@ type Queue struct {
 	gaveWay       prometheus.Counter
 
 	mu        sync.Mutex
-	lanes     [replyLane + 1]lane
+	lanes     [rowsLane + 1]lane
 	sites     map[Site][]lane // but for Everywhere
 	reviewing bool            // review is due
 	// In the latest spell between these, some request was always being held up by others.
@@ -53,15 +53,21 @@ type Queue struct {
 	usedWhenAwake      time.Duration // processorTime at awakeAt
 }
 
-const memoryLane, startLane, replyLane = scatter.Classes, scatter.Classes + 1, scatter.Classes + 2
+const (
+	memoryLane = scatter.Classes + iota
+	startLane
+	replyLane
+	rowsLane
+)
 
 // shortBounds has each lane's bound in an overload.
-var shortBounds = [replyLane + 1]time.Duration{
+var shortBounds = [rowsLane + 1]time.Duration{
 	scatter.Rule: usualBound, scatter.Refresh: usualBound, // these are refused last
 	scatter.Light:     750 * time.Millisecond, // a heavy read of a new shape waits here first, and must still be refused in time
 	scatter.LargeRule: pressedWait, scatter.Heavy: pressedWait, scatter.Heavier: pressedWait, scatter.Heaviest: pressedWait, memoryLane: pressedWait,
 	startLane: 500 * time.Millisecond, // so that a later lane can still refuse in time
 	replyLane: 500 * time.Millisecond, // each reply holds its result meanwhile
+	rowsLane:  500 * time.Millisecond,
 }
 
 // ruleHeadStart lets a rule pass what the stores have begun in its class.
@@ -160,6 +166,8 @@ func (l *lane) init(class scatter.Class) {
 		l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
 	case replyLane:
 		l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
+	case rowsLane:
+		l.name, l.size = "rows", float64(runtime.GOMAXPROCS(0)/2)
 	default:
 		l.name, l.window, l.size = class.String(), windows[class], windows[class].least
 	}
@@ -273,13 +281,34 @@ func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client str
 	return err
 }
 
-// AwaitCore waits until a client's reply may be encoded, or its shared rows evaluated. Those
+// AwaitCore waits until a client's reply may be encoded. Replies and shared rows
 // get half of the cores, so that the node keeps up with writes, rules and the feed. The caller must call done.
 func (q *Queue) AwaitCore(ctx context.Context, tenants tenant.Scope, client string) (done func(), _ error) {
-	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others
-	leave, err := q.hold(ctx, &q.lanes[replyLane], &Request{Tenants: tenants, Client: client, Arrived: time.Now()}, 1)
+	return q.awaitCore(ctx, &Request{Tenants: tenants, Client: client, Arrived: time.Now()}, func() {})
+}
+
+// AwaitCoreForRows is AwaitCore for an operator over shared rows. Only a few of those wait among the replies, so
+// the crowd of an incident queues and is refused by itself.
+func (q *Queue) AwaitCoreForRows(ctx context.Context, tenants tenant.Scope, client string) (done func(), _ error) {
+	r := &Request{Tenants: tenants, Client: client, Arrived: time.Now()}
+	leave, err := q.hold(ctx, &q.lanes[rowsLane], r, 1)
 	if err != nil {
 		return nil, err
+	}
+	return q.awaitCore(ctx, r, leave)
+}
+
+// awaitCore calls ended when r no longer has a core, or waits for one.
+func (q *Queue) awaitCore(ctx context.Context, r *Request, ended func()) (done func(), _ error) {
+	const longest = 50 * time.Millisecond // after which a large reply no longer holds up the others
+	free, err := q.hold(ctx, &q.lanes[replyLane], r, 1)
+	if err != nil {
+		ended()
+		return nil, err
+	}
+	leave := func() {
+		free()
+		ended()
 	}
 	timer := time.AfterFunc(longest, leave)
 	return func() {
@@ -289,11 +318,11 @@ func (q *Queue) AwaitCore(ctx context.Context, tenants tenant.Scope, client stri
 	}, nil
 }
 
-// CoreWaiters returns how many wait in AwaitCore.
+// CoreWaiters returns how many wait in AwaitCore and AwaitCoreForRows.
 func (q *Queue) CoreWaiters() int {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.lanes[replyLane].waiting)
+	return len(q.lanes[replyLane].waiting) + len(q.lanes[rowsLane].waiting)
 }
 
 func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (done func(), _ error) {

@@ -25,12 +25,13 @@ const ms = time.Millisecond
 // A read is one fragment of a request. Its class is Heavy, unless it has another, asks for memory, or is a reply.
 type read struct {
 	*Request
-	class  *scatter.Class
-	rows   any
-	site   Site
-	memory int64
-	reply  bool
-	cost   time.Duration // of the stores, which are one core
+	class    *scatter.Class
+	rows     any
+	site     Site
+	memory   int64
+	reply    bool
+	overRows bool          // it evaluates shared rows
+	cost     time.Duration // of the stores, which are one core
 
 	cancel context.CancelFunc
 	done   chan struct{}
@@ -122,6 +123,8 @@ func (n *node) run(ctx context.Context, r *read) {
 	switch {
 	case r.memory > 0:
 		free, r.err = n.AwaitMemory(ctx, r.Request, r.memory)
+	case r.overRows:
+		free, r.err = n.AwaitCoreForRows(ctx, r.Tenants, r.Client)
 	case r.reply:
 		free, r.err = n.AwaitCore(ctx, r.Tenants, r.Client)
 	default:

@@ -37,3 +37,23 @@ func TestACrowdOnOneWindowNeitherDelaysNorRefusesTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestACrowdOverSharedRowsHasNoOtherReplyRefused(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.lanes[replyLane].size, n.lanes[rowsLane].size = 2, 2
+		var crowd, replies []*read
+		for i := range 5000 {
+			r := from(fmt.Sprint("client ", i), 10*ms)
+			r.overRows = true
+			crowd = append(crowd, n.send(r))
+			if time.Sleep(2 * ms); i%10 == 0 {
+				replies = append(replies, n.send(reply(fmt.Sprint("another ", i), ms)))
+			}
+		}
+		require.Greater(t, len(n.refused(crowd...)), len(crowd)/2)
+		require.Empty(t, n.refused(replies...))
+		for _, r := range replies {
+			require.Less(t, r.waited, 50*ms)
+		}
+	})
+}

@@ -91,10 +91,11 @@ func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Regis
 	}
 }
 
-// affordedRows returns how many rows a query may go through just now, in place of a fragment.
-func (s *Sharer) affordedRows(shards int) int64 {
+// affordedRows returns how many rows a query may go through just now, in place of a fragment that would ask some of all shards.
+// With cores to spare, a narrow fragment is worth as many as any, since a crowd would soon fill its few stores.
+func (s *Sharer) affordedRows(asked, shards int) int64 {
 	if s.ShortOfCores != nil && s.ShortOfCores() {
-		return min(int64(rowsPerCall*(shards/topology.Replicas)), mostRows)
+		return min(int64(rowsPerCall*(asked/topology.Replicas)), mostRows)
 	}
 	return min(int64(rowsPerShard*shards), mostRows)
 }
@@ -115,7 +116,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	if !g.Aligned() || g.Len == 0 {
 		return nil
 	}
-	asked, limits := stores.sharesOf(plan.NewFragment(scan.Program(p.Lookback), g, nil)), stores.limits
+	asked, limits := stores.askedBy(p, scan, g), stores.limits
 	entry := entryOf(g)
 	if sealed {
 		entry = -entry
@@ -124,7 +125,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	// With churn, a longer range has more series.
 	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
 	bytes := min(s.mostBytes, stores.bytes())
-	fits := min(s.affordedRows(stores.Shards()), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
+	fits := min(s.affordedRows(asked, stores.Shards()), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -57,6 +58,11 @@ func (s *stages) shares(shards int) int { return max(shards, min(topology.Replic
 
 // sharesOf is shares for the shards that f asks.
 func (s *stages) sharesOf(f *plan.Fragment) int { return s.shares(s.Asked(f).Len()) }
+
+// askedBy is sharesOf for the fragment of a node.
+func (s *stages) askedBy(p *plan.Plan, n *plan.Node, g steps.Grid) int {
+	return s.sharesOf(&plan.Fragment{Program: n.Program(p.Lookback), Grid: g})
+}
 
 func perShard(total int64, shares int) int64 { return max(total/int64(shares), 1) }
 
