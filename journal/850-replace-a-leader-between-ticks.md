@@ -35,3 +35,5 @@ The wait for a removed replica goes by when it was last heard, whoever leads. Th
 - **Turns for the two followers** (reasoned, not run) would either waste 200 ms when the first lacked entries, or let both grant each other's pre-vote and split the votes, which costs 1.2 s. Now both campaign at once, and the better drops the other's pre-vote.
 - **A leader that woke between the pre-votes and the votes** won one follower back, and the election failed. Writes then stalled for 550 ms in the simulation, which may be the prototype's unexplained 818 ms.
   A follower's doubt now outlasts a term in which it has neither voted nor heard a leader (`TestALeaderThatWakesAmidItsReplacementStallsNoWrite`).
+  The same test found a split vote: a follower that had granted a pre-vote campaigned 5 ms later. It now waits 25 ms.
+- **An allowance of eight times the average ping,** on the query node, made a take-over last 450 ms on 99 stores. Each store that woke from a pause added 12 ms to that average. The query node now goes by that leader's own recent pings.

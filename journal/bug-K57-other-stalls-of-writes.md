@@ -1,4 +1,4 @@
-# K57: three rare faults stall writes for over 5 s (open)
+# K57: three rare faults stall writes for over 5 s (the longest is mended)
 
 **Found by** the models that tested [slow leaders](essay-slow-leaders.md) and [clogged links](essay-clogged-links.md), and [the second audit](179-audit-with-a-second-judge.md).
 
@@ -18,4 +18,6 @@ The last mends this case, but eight other tests failed, among them `TestLeadersT
 A store that falls sick as it takes the lead sees the same as one that the lead slows. Only trying another leader tells them apart, and that is the stall. One sick store is the likelier fault, so the rules stay.
 Nothing new was tried for the other two cases, which are under a second over.
 
-**Test.** `replica.TestKnownDisksThatAreVerySlowOnlyInTheLeadStallNoWrite` has the first case, which stalls for 11 s. The other two have none.
+**Fix.** [852](852-acknowledge-before-the-next-sync.md) makes each of those changes of leader short, and has each leader acknowledge writes before it gives way. The first case now stalls for 2.4 to 3.1 s. The other two were not run again.
+
+**Test.** `replica.TestDisksThatAreVerySlowOnlyInTheLeadStallNoWrite`. The other two cases have none.

@@ -22,3 +22,5 @@ and a new slow leader takes nine syncs to its first receipt. To mend that, the s
 **Cost.** A number in the reports between stores.
 
 [198](198-keep-syncs-on-the-event-loop-for-now.md) took the syncs out of the loop, and found that this does not end it. The sync under way, the vote, the first entry and the write are four syncs in a row, which at 1.5 s each exceed 5 s.
+
+[852](852-acknowledge-before-the-next-sync.md) has a later attempt. With one slow disk, the stall fell from between 12 and 14.7 s to between 7.7 and 9 s. With two it stayed.

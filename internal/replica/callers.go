@@ -13,6 +13,7 @@ type callers struct {
 	lastStamp  int64    // the greatest in the log, while leading
 	proposedAt int      // ticks
 	ledTo      position // the last term in which this replica led, and how far it committed then
+	servedIn   uint64   // the last term in which it acknowledged a write
 	proposals  proposals
 	unflushed  bool // a caller has proposed since the last flush
 	waiters    waiters

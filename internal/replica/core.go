@@ -140,6 +140,7 @@ type core struct {
 	archive archive
 	offers  *transfer.Offers // nil in a simulation
 	syncs   syncTimes
+	pause   syncPause
 	written atomic.Int64 // bytes of log, since the start
 	damages atomic.Int64 // times that entries were given up
 	// tombstones are the erased logs of shards that have moved away. Each keeps the configuration that
@@ -364,6 +365,7 @@ func (c *core) unreached() bool { return c.reachedAt > 0 && c.ticks-c.reachedAt 
 // arrive during one sync share the next.
 func (c *core) flush() {
 	c.noticeLeap()
+	c.endPause()
 	for c.round() {
 	}
 	for _, g := range c.held() {
@@ -469,6 +471,7 @@ func (c *core) write(records [][]byte) ([]wal.Position, bool) {
 	positions, err := c.file.Append(records)
 	took := c.host.uptime() - began
 	c.syncs.add(took)
+	c.pause.noteSync(began+took, took)
 	c.stepTimes.observe(stepSync, took)
 	if err != nil && c.writeErr == nil {
 		c.logger.Error("cannot write the log; this store takes no writes until it can", "err", err)

@@ -29,15 +29,16 @@ const (
 type election struct {
 	leader            uint64 // as Raft last said
 	leaderTerm        uint64
-	quiet             int // ticks since a leader was heard
-	campaignAt        int // the value of quiet at which to campaign
-	eagerCampaigns    int // left to a new shard's replica whose parent leads: one on each tick, until a peer has been born too
-	led               int // ticks as leader in this term
-	heavyLeads        int // how often it has taken the lead since it last led without being held up
-	handOverAt        int // the value of led from which to try a handover
-	avoidLeadTill     int // the core's tick until which others make better leaders
-	limpedTill        int // the same, because this store was held up; see giveWayIfLimping
-	restsTill         int // the core's tick until which it does not campaign
+	quiet             int           // ticks since a leader was heard
+	campaignAt        int           // the value of quiet at which to campaign
+	eagerCampaigns    int           // left to a new shard's replica whose parent leads: one on each tick, until a peer has been born too
+	led               int           // ticks as leader in this term
+	ledSince          time.Duration // the uptime at which that began
+	heavyLeads        int           // how often it has taken the lead since it last led without being held up
+	handOverAt        int           // the value of led from which to try a handover
+	avoidLeadTill     int           // the core's tick until which others make better leaders
+	limpedTill        int           // the same, because this store was held up; see giveWayIfLimping
+	restsTill         int           // the core's tick until which it does not campaign
 	commitAtHeartbeat uint64
 	syncedAtTick      uint64         // the furthest that any store had, at a leader's last tick
 	answeredAt        map[uint64]int // by follower: the value of led at its last answer
@@ -157,6 +158,7 @@ func (g *Group) noteLeader() {
 	if s.Lead == s.ID {
 		g.logger.Info("leading", "term", s.GetTerm())
 		g.quiet, g.led, g.handOverAt, g.commitAtHeartbeat = 0, 0, 0, g.log.commit
+		g.ledSince = g.core.host.uptime()
 		g.answeredAt, g.returnAt, g.followers = map[uint64]int{}, map[uint64]int{}, followers{}
 		for _, p := range g.core.peers {
 			g.followers[p.id] = follower{run: runOf(p.incarnation)}
@@ -165,7 +167,7 @@ func (g *Group) noteLeader() {
 			g.heavyLeads++
 		}
 		g.lastStamp = g.log.baseAt(g.log.last().index).stamp
-		g.proposeTick()
+		g.core.afterPause(g.proposeTick)
 		for range g.core.ticks % heartbeatTicks {
 			g.raft.Tick() // so that all of the node's heartbeats fall on the same tick, and share envelopes
 		}

@@ -21,6 +21,8 @@ const (
 	// A run that began after a calm, or has lasted for stuttering, is no chance. Then a peer need only have been calm for steadyFor.
 	crawling, breath = 1500 * time.Millisecond, tick / 2
 	stuttering       = 2400 * time.Millisecond
+	// trialTime is the longest that a new leader may take to acknowledge a write, before it gives way for being held up.
+	trialTime = 4 * time.Second
 	// A leader that has run freely for so long is not slowed by leading.
 	freeFor = time.Second
 	// A store is prompt if it has not been held up at all for promptFor. Load holds up all stores, each now and then.
@@ -82,12 +84,21 @@ func (g *Group) giveWayIfLimping() {
 	if !h.limps() && !g.crawls() || !slices.ContainsFunc(g.log.configuration().voters, g.wouldNotLimp) {
 		return
 	}
+	if g.isOnTrial() || g.leads() && g.core.pausesSyncs() { // The latter has writes that are about to be acknowledged.
+		return
+	}
 	g.limpedTill = g.core.ticks + avoidLeadTicks
 	if g.leads() {
 		g.logger.Info("stepping down, since this store keeps being held up")
 		g.restsTill = g.core.ticks + restTicks
 		g.stopRaft()
 	}
+}
+
+// isOnTrial reports whether this replica has just taken the lead, and has yet to acknowledge a write. If the lead itself is what slows
+// each store, one after another would give way before that. One that is really sick is replaced by its followers meanwhile.
+func (g *Group) isOnTrial() bool {
+	return g.leadsThisTerm() && g.servedIn != g.leaderTerm && g.core.host.uptime()-g.ledSince < trialTime
 }
 
 // wouldNotLimp reports whether a voter would do better, and could be elected in this store's place.

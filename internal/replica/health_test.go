@@ -363,14 +363,16 @@ func TestAVoteThatIsLostInAResetAfterOneSlowSyncIsSoonAskedForAgain(t *testing.T
 	require.Greater(t, b.process.group(0).log.term, term+1, "the first election must fail")
 }
 
-// The slow store's ticks, by which it gives up on the leader, stand still in each sync. Then its vote and the first entry take several more.
+// The slow store syncs the old leader's last entries, its vote, the new leader's first entries and the write, one after another.
 func TestKnownAnElectionThatNeedsAVerySlowDiskTakesLong(t *testing.T) {
 	t.Parallel()
 	w := worldWithLongLogs(t, 1)
 	w.store("c").syncsIn(1500 * time.Millisecond)
 	w.run(10 * time.Second)
 	w.store("a").kill()
+	w.keepAsking()
 	stall := w.longestStall(30 * time.Second)
+	require.Less(t, stall, 10*time.Second)
 	known.Bug(t, "TX5", func(t known.T) { require.Less(t, stall, 5*time.Second) })
 }
 

@@ -275,7 +275,7 @@ func (n *Node) receive(from string, b []byte) {
 		return
 	}
 	select {
-	case n.inbox <- func() { complain(n.core.receive(from, v)) }:
+	case n.inbox <- func() { n.core.deliver(from, v, complain) }:
 	default: // as if the network had lost it
 	}
 }
@@ -317,9 +317,12 @@ func (n *Node) work(job func() func()) {
 	}
 }
 
-func (n *Node) ping(peer string)                  { n.cfg.Peers.Get(peer).Probe() }
-func (n *Node) muteFor(peer string) time.Duration { return n.cfg.Peers.Get(peer).Mute() }
-func (n *Node) after(d time.Duration, f func())   { time.AfterFunc(d, func() { n.enqueue(f) }) }
+func (n *Node) ping(peer string)                { n.cfg.Peers.Get(peer).Probe() }
+func (n *Node) after(d time.Duration, f func()) { time.AfterFunc(d, func() { n.enqueue(f) }) }
+
+func (n *Node) muteFor(peer string) time.Duration {
+	return n.cfg.Peers.Get(peer).Mute() - 8*n.cfg.Peers.Delay()
+}
 
 func (n *Node) saveMarks(marks []byte) {
 	if n.cfg.SaveMarks != nil {

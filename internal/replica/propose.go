@@ -44,6 +44,10 @@ func (g *Group) proposeBy(ctx context.Context, post func(context.Context, func(d
 }
 
 func (g *Group) propose(data []byte, answer func(uint64, any, error)) {
+	g.core.afterPause(func() { g.proposeNow(data, answer) })
+}
+
+func (g *Group) proposeNow(data []byte, answer func(uint64, any, error)) {
 	switch s := g.Status(); {
 	case g.proposals.bytes > maxPendingBytes:
 		answer(0, nil, g.unavailable("too many writes are waiting"))
@@ -91,6 +95,9 @@ func (g *Group) append(data []byte) bool {
 // it is committed: no disk need know that yet, and on each it still looks like a write that a deposed leader left unfinished.
 func (g *Group) acknowledge(id uint64, at position, result any) {
 	if at.term == g.ledTo.term && at.index <= g.ledTo.index {
+		if g.proposals.byID[id] != nil {
+			g.servedIn = at.term
+		}
 		g.proposals.settle(id, at.index, result, nil)
 	} else if g.proposals.byID[id] != nil {
 		g.proposals.settle(id, 0, nil, g.unavailable(leaderChanged))

@@ -588,7 +588,7 @@ var unseen = []string{
 	"core", "host", "rand", "logger", "traceLogger", "machine", "storage", "topology", // the surroundings
 	"file", "archive", "at", "written", "speedMeter", // where the log's bytes lie, and how many there were; the image has the entries
 	"campaignAt", "electionElapsed", "randomizedElectionTimeout", // timers that are events here
-	"syncs", "strain", // how long writes and jobs took, which is no time here
+	"syncs", "strain", "pause", "ledSince", // how long writes and jobs took, which is no time here
 	"offered",   // whose digests count
 	"logged",    // only what the operator is told depends on it
 	"sizeCache", // protobuf's

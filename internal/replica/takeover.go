@@ -82,15 +82,20 @@ func (g *Group) beginDoubt(leader *peer) {
 	g.doubt = doubt{leader: leader, term: g.raft.BasicStatus().GetTerm(), since: g.core.host.uptime()}
 }
 
-// doubts reports whether the doubt is still open. It outlasts a term only if the replica has had no part in the next,
-// whose election has then failed. So nobody campaigns into an election that is under way.
+// doubts reports whether the doubt is still open. A new term ends it, so that nobody campaigns into an election that is under way.
 func (g *Group) doubts() bool {
 	d := &g.doubt
-	if d.leader == nil || g.raft == nil || !d.proved && d.leader.heardAt > d.since {
+	if d.leader == nil || g.raft == nil {
 		return false
 	}
+	return g.raft.BasicStatus().GetTerm() == d.term && (d.proved || d.leader.heardAt <= d.since) || g.missedElection()
+}
+
+// missedElection reports whether the term after the doubted one has begun without this replica's vote. That election has then failed, as when the
+// leader wakes between the pre-votes and the votes, and wins this follower back.
+func (g *Group) missedElection() bool {
 	s := g.raft.BasicStatus()
-	return s.GetTerm() == d.term || s.GetTerm() == d.term+1 && s.GetVote() == raft.None && s.Lead == raft.None
+	return s.GetTerm() == g.doubt.term+1 && s.GetVote() == raft.None && s.Lead == raft.None
 }
 
 // lookForLeaders replaces those that are gone, and looks again for as long as a caller waits. A doubt that
@@ -135,7 +140,7 @@ func (g *Group) leaderIsGone() bool {
 	if g.applied < g.log.commit { // which may take any time
 		allowance += mostPatience
 	}
-	return d.proved || c.host.muteFor(d.leader.name) >= min(leastPatience+allowance, mostPatience) ||
+	return d.proved || g.missedElection() || c.host.muteFor(d.leader.name) >= min(leastPatience+allowance, mostPatience) ||
 		c.host.uptime()-d.since >= loopPatience+allowance+slowFactor*c.syncs.slowest
 }
 
@@ -169,6 +174,7 @@ func (g *Group) heedsPreVote(from *peer, m *raftpb.Message) bool {
 	}
 	stands := g.raft.BasicStatus().RaftState == raft.StatePreCandidate
 	if !stands || own != other || slices.Index(g.preferredLeaders, from.name) < slices.Index(g.preferredLeaders, g.core.name) {
+		g.doubt.standAt = g.core.host.uptime() + leastPatience // The other has its pre-vote, and needs time to use it.
 		return true
 	}
 	g.stand()

@@ -379,8 +379,7 @@ func (p *process) send(to string, b []byte) {
 		fmt.Fprint(&w.trace, w.time, to, len(b))
 		if q := w.store(to).process; q != nil {
 			q.do(func() {
-				err := q.receive(p.name, v)
-				w.check(err == nil, "%s refuses a message from %s: %v", to, p.name, err)
+				q.deliver(p.name, v, func(err error) { w.check(err == nil, "%s refuses a message from %s: %v", to, p.name, err) })
 			})
 		}
 	})

@@ -119,13 +119,14 @@ func (p *Peer) Overdue() time.Duration {
 	return 0
 }
 
-// Mute returns how much longer than load would explain the peer has owed the answer to a ping. It sends none.
+// Mute returns how long the peer has owed the answer to a ping, beyond what its recent answers would explain. It sends none.
+// Unlike Health it leaves out Peers.Delay, which each pause of any peer raises.
 func (p *Peer) Mute() time.Duration {
 	overdue := p.Overdue()
 	if overdue == 0 {
 		return 0
 	}
-	return overdue - 2*p.slowest.recent() - 8*p.peers.Delay()
+	return overdue - 2*p.slowest.recent()
 }
 
 // ping queues a ping, unless the peer owes an answer or has just been heard. The
