@@ -194,6 +194,8 @@ Add a line here for each new entry; a test checks that.
 | [357](357-hand-writes-off-from-a-starved-query-node.md) | Hand writes off from a query node that is short of cores |
 | [358](358-lead-where-the-loop-wakes-promptly.md) | Lead where the event loop wakes promptly |
 | [850](850-replace-a-leader-between-ticks.md) | Replace a silent leader between ticks, on the followers' own evidence |
+| [851](851-shorten-the-round-and-send-a-convoy.md) | Shorten the round to 150 ms, and send a leader's batches in one message |
+| [852](852-acknowledge-before-the-next-sync.md) | Acknowledge what a slow sync has saved before the next begins |
 | [380](380-repeat-a-handover.md) | Repeat a handover whose messages are dropped |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
@@ -723,7 +725,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K49](bug-K49-a-rollback-during-finish.md) | A node that is rolled back during `--finish` stops at that entry (not mended) |
 | [K52](bug-K52-what-a-running-node-kept-of-a-deleted-series.md) | Running nodes kept deleted labels after the purge |
 | [K55](bug-K55-a-cut-web-config-passes-for-whole.md) | A web config that was cut short before a start passed for a whole one |
-| [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s |
+| [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s (the longest is mended) |
 | [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload (mended in part) |
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 (mended in part) |
 | [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |

@@ -18,12 +18,13 @@ const shortestAttempt = time.Second
 func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(deadline), shortestAttempt))
 	defer cancel()
-	way, size := l.router.leaders.To(l.shard), 0
+	way, size := l.router.leaders.To(l.shard).From(l.seat), 0
 	for _, p := range l.batch {
 		size += p.bytes
 	}
 	err = way.Attempt(ctx, &l.leader, func(ctx context.Context) error {
 		if size > reserveStep { // the batch may take that much, and the link makes a copy
+			l.seat.GiveUp()
 			account := l.router.pool.Open()
 			defer account.Close()
 			if err := account.Reserve(2 * int64(size)); err != nil {

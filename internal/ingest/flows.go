@@ -55,8 +55,7 @@ type flows struct {
 	mu       sync.Mutex
 	byKey    map[flowKey]flow
 	byTenant map[tenant.Scope]int64 // how many flows each has
-	requests int
-	served   int64 // the highest tag of a request that has been stored
+	served   int64                  // the highest tag of a request that has been stored
 }
 
 // join gives a request its tag. The results of rules keep a tag of 0, and so go first.
@@ -73,7 +72,6 @@ func (f *flows) join(r *request) {
 	r.weight = r.used * max(f.byTenant[r.tenant], 1)
 	r.tag = max(own.lastTag, f.served) + r.weight
 	f.byKey[r.flow] = flow{own.requests + 1, own.held + r.reserved, r.tag}
-	f.requests++
 }
 
 func (f *flows) leave(r *request, stored bool) {
@@ -93,7 +91,6 @@ func (f *flows) leave(r *request, stored bool) {
 		delete(f.byKey, r.flow)
 		f.countFlow(r.tenant, -1)
 	}
-	f.requests--
 }
 
 // countFlow notes that a tenant has one flow more or less. The caller holds mu.
@@ -107,13 +104,6 @@ func (f *flows) countFlow(of tenant.Scope, change int64) {
 	if f.byTenant[of] += change; f.byTenant[of] == 0 {
 		delete(f.byTenant, of)
 	}
-}
-
-// waiting counts the senders' requests.
-func (f *flows) waiting() int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.requests
 }
 
 // withinShare reports whether a request's flow would, with it, hold no more than its share of so many bytes.

@@ -244,8 +244,6 @@ func (h *handoff) call(helper, method string, request []byte) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(h.router.ctx, handOffPatience)
 	defer cancel()
 	peer := h.router.leaders.Peers.Apart(helper)
-	h.router.away.Add(1)
-	defer h.router.away.Add(-1)
 	go func() {
 		defer cancel()
 		for ctx.Err() == nil && peer.Probe() < transport.Silent {

@@ -5,15 +5,16 @@ import (
 	"time"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 const (
 	// batchSpacing is the node's budget of batches, for all shards together: 500 a second.
 	batchSpacing = 2 * time.Millisecond
-	// However many shards share that budget, each leader has a turn in every shortRound. That keeps up senders with few requests
-	// in flight. Once manyRequests are waiting, it has one in every longRound, which halves the stores' fixed costs (journal 195).
-	shortRound, longRound = 100 * time.Millisecond, 200 * time.Millisecond
-	manyRequests          = 12
+	// However many shards share that budget, each leader has a turn in every round. A round and the
+	// replacement of a leader together leave a write well within 250 ms (journal 851).
+	round = 150 * time.Millisecond
 )
 
 // A pacer spaces out batches. A batch of any size costs a log entry, three syncs and half a dozen
@@ -25,35 +26,50 @@ type pacer struct {
 	mu         sync.Mutex
 	spentUntil time.Time            // the budget
 	turns      map[string]time.Time // by leader
+	convoys    map[string]*convoy   // the latest to each leader
+}
+
+// A convoy is the batches that leave for one leader at the same time, in one message. Their receipts come back in one too.
+type convoy struct {
+	transport.Convoy
+	leaves time.Time
 }
 
 func newPacer(shards func() int) *pacer {
-	return &pacer{shards: shards, turns: map[string]time.Time{}}
+	return &pacer{shards: shards, turns: map[string]time.Time{}, convoys: map[string]*convoy{}}
 }
 
-// wait returns how long a shardQueue must hold its batch, while so many requests wait on the node. Queues with the same leader
-// go together, so that they share those messages and syncs.
-func (p *pacer) wait(leader string, requests int) time.Duration {
+// book returns when the budget lets a shardQueue send its batch. Queues with the same leader
+// go together, so that they share messages and syncs.
+func (p *pacer) book(leader string, now time.Time) time.Time {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, round := time.Now(), shortRound
-	if requests >= manyRequests {
-		round = longRound
-	}
 	burst := time.Duration(p.shards()) * batchSpacing
-	delay := min(max(p.spentUntil.Sub(now), -burst)+batchSpacing, 2*longRound)
+	delay := min(max(p.spentUntil.Sub(now), -burst)+batchSpacing, 2*round)
 	p.spentUntil = now.Add(delay)
 	if turn := p.turns[leader]; turn.After(now) {
-		return turn.Sub(now)
+		return turn
 	}
 	if delay > round {
-		delay = untilTurn(leader, now, round)
+		delay = untilTurn(leader, now)
 	}
 	p.turns[leader] = now.Add(delay)
-	return max(delay, 0)
+	return now.Add(max(delay, 0))
+}
+
+// seat returns one in the convoy that leaves for a leader at some time.
+func (p *pacer) seat(leader string, leaves time.Time) *transport.Seat {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.convoys[leader]
+	if c == nil || c.leaves.UnixNano() != leaves.UnixNano() {
+		c = &convoy{leaves: leaves}
+		p.convoys[leader] = c
+	}
+	return c.Reserve()
 }
 
 // untilTurn spreads the leaders' turns over a round. It goes by the wall clock, so that the batches of all query nodes reach a leader together.
-func untilTurn(leader string, now time.Time, round time.Duration) time.Duration {
+func untilTurn(leader string, now time.Time) time.Duration {
 	return round - time.Duration((uint64(now.UnixNano())+xxhash.Sum64String(leader)>>1)%uint64(round))
 }

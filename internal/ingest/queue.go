@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -33,13 +34,14 @@ type shardQueue struct {
 	hurried chan struct{} // while the queue holds only patient requests, any other closes it
 
 	// Only the running goroutine uses these.
-	leader   string       // empty if unknown
-	last     clockReading // of the last receipt
-	batch    []*part      // taken from the queue
-	again    bool         // the last receipt asked for the batch again
-	inRound  bool         // the batch leaves at its leader's turn
-	failures int          // of batches, in a row
-	problem  error        // why the last batch failed, if it did
+	leader   string          // empty if unknown
+	last     clockReading    // of the last receipt
+	batch    []*part         // taken from the queue
+	again    bool            // the last receipt asked for the batch again
+	inRound  bool            // the batch leaves at its leader's turn
+	seat     *transport.Seat // with the other batches for that leader
+	failures int             // of batches, in a row
+	problem  error           // why the last batch failed, if it did
 }
 
 // submit takes over p, and finishes it soon after its request's deadline at the latest.
@@ -63,6 +65,7 @@ func (l *shardQueue) run() {
 		l.failOvertaken()
 		deadline := l.fillBatch()
 		if l.failGivenUp(); len(l.batch) == 0 {
+			l.seat.GiveUp()
 			continue
 		}
 		began, tried := time.Now(), l.leader
@@ -115,23 +118,34 @@ func (l *shardQueue) awaitTurn(lastTook time.Duration) bool {
 	}
 	running, hurried := l.running, l.hurried
 	l.mu.Unlock()
-	if !running || full || l.router.crowded() || l.failures == 1 || lastTook >= longRound {
+	if !running || full || l.router.crowded() || l.failures == 1 || lastTook >= round {
 		return running
 	}
 	now := time.Now()
-	turn := untilTurn(l.leader, now, longRound)
-	wait := l.router.pacer.wait(l.leader, l.router.flows.waiting()+int(l.router.away.Load()))
-	if hurried != nil {
-		select {
-		case <-time.After(turn):
-			wait = turn
-		case <-hurried:
-		case <-l.router.ctx.Done():
-		}
+	turn, booked := now.Add(untilTurn(l.leader, now)), l.router.pacer.book(l.leader, now)
+	if hurried != nil && l.awaitConvoy(turn, hurried) {
+		l.inRound = true
+	} else {
+		l.inRound = l.awaitConvoy(booked, nil) && booked.UnixNano() == turn.UnixNano()
 	}
-	sleep.For(l.router.ctx, wait-time.Since(now))
-	l.inRound = wait > 0 && (wait-turn).Abs() < time.Millisecond
 	return true
+}
+
+// awaitConvoy takes a seat in the convoy that leaves at some time, and waits for that. It reports false if the time has passed, or hurried is closed first.
+func (l *shardQueue) awaitConvoy(leaves time.Time, hurried <-chan struct{}) bool {
+	wait := time.Until(leaves)
+	if wait <= 0 {
+		return false
+	}
+	l.seat = l.router.pacer.seat(l.leader, leaves)
+	select {
+	case <-time.After(wait):
+		return true
+	case <-hurried:
+	case <-l.router.ctx.Done():
+	}
+	l.seat.GiveUp()
+	return false
 }
 
 // fillBatch fails the parts whose time is up, and hands back those that were cut for another range than the shard now has. It

@@ -116,7 +116,6 @@ type Router struct {
 	starved                     func()
 	awaitVersion                func(time.Duration) error // may be nil
 	handoff                     *handoff                  // may be nil
-	away                        atomic.Int64              // requests that wait for their helpers
 	waiting                     atomic.Int64              // bytes held by the requests that wait for shards
 
 	ctx  context.Context // ends at Close

@@ -10,7 +10,7 @@ const (
 	bulkSamples = 500
 	// The rate of requests is measured for watchFor. It must be two a round, or holding them would save no batch.
 	watchFor      = 10 * time.Second
-	leastRequests = 2 * int(watchFor/longRound)
+	leastRequests = 2 * int(watchFor/round)
 	// mostCredit is the longest lull that a steady rate may have.
 	mostCredit = 2 * time.Second
 )
@@ -42,7 +42,7 @@ func (s *steadiness) note(now time.Time) (patient bool) {
 	s.requests++
 	if watched := now.Sub(s.since); watched >= watchFor {
 		if s.requests > leastRequests*int(watched/watchFor) {
-			s.credit, s.until = watched/time.Duration(s.requests)*10/9, now.Add(longRound*3/4)
+			s.credit, s.until = watched/time.Duration(s.requests)*10/9, now.Add(round*3/4)
 		}
 		s.requests = 0
 	}

@@ -21,7 +21,7 @@ func TestSendersThatWaitForTheirAnswersLoseLittleToTrials(t *testing.T) {
 		now, sent := time.Now(), 0
 		for end := now.Add(length); now.Before(end); sent++ {
 			if s.note(now) {
-				now = now.Add(untilTurn("store-0", now, longRound))
+				now = now.Add(untilTurn("store-0", now))
 			}
 			now = now.Add(cycle)
 		}
@@ -43,8 +43,8 @@ func TestSteadySendersAreHeldUntilTheirRateFalls(t *testing.T) {
 	require.Zero(t, send(150*time.Millisecond, time.Minute), "a round would seldom have two")
 	send(20*time.Millisecond, 2*watchFor)
 	require.Equal(t, 3000, send(20*time.Millisecond, time.Minute))
-	send(longRound, 3*mostCredit)
-	require.Zero(t, send(longRound, time.Minute))
+	send(round, 3*mostCredit)
+	require.Zero(t, send(round, time.Minute))
 }
 
 func TestSteadySendersShareBatchesAndHoldUpNoSmallWrite(t *testing.T) {
@@ -64,14 +64,14 @@ func TestSteadySendersShareBatchesAndHoldUpNoSmallWrite(t *testing.T) {
 		before := testutil.ToFloat64(c.router.metrics.batches)
 		var senders sync.WaitGroup
 		for i := range rounds * eachRound {
-			time.Sleep(longRound / eachRound)
+			time.Sleep(round / eachRound)
 			series := scrape(float64(i + 1))
 			senders.Go(func() { requireStatus(t, http.StatusNoContent, c.write(series...)) })
 		}
 		time.Sleep(time.Millisecond)
 		began := time.Now()
 		requireStatus(t, http.StatusNoContent, c.write(spread(began.UnixMilli(), -1, want)...))
-		require.Less(t, time.Since(began), longRound/8)
+		require.Less(t, time.Since(began), round/8)
 		senders.Wait()
 		require.LessOrEqual(t, testutil.ToFloat64(c.router.metrics.batches)-before, float64((rounds+1)*testShards))
 		c.requireStored(want)

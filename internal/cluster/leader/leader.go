@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -27,6 +28,8 @@ type Client struct {
 	Config
 	ctx   context.Context
 	known sync.Map // by shard, the name of the leader that Ask last reached
+
+	usualTime atomic.Int64 // of a call to a leader
 }
 
 // New returns a client. Its calls to all replicas fail once ctx has ended.

@@ -16,11 +16,13 @@ const (
 	// Patience is how long a leader may take before the other replicas are asked
 	// whether it still leads. A paused one never says that it does not.
 	Patience = 300 * time.Millisecond
-	// pingAfter is how long it may take before it is pinged. If it then stays mute for muteFor, the others are asked at once.
-	pingAfter, muteFor = 20 * time.Millisecond, 8 * time.Millisecond
+	// It is pinged once it has taken twice as long as calls usually do, within these bounds. If it then stays mute for muteFor, the others are asked at once.
+	soonestPing, latestPing, muteFor = 20 * time.Millisecond, 100 * time.Millisecond, 8 * time.Millisecond
 	// A search for a leader asks every briskInterval for as long as an election should take, and then every ProbeInterval.
 	briskInterval, briskFor = 20 * time.Millisecond, 500 * time.Millisecond
 	ProbeInterval           = 100 * time.Millisecond
+	// mostRelays is how many other stores a shard has while it moves from three to three others.
+	mostRelays = 5
 	// RetryPause is the time between a failed attempt and the next.
 	RetryPause = 25 * time.Millisecond
 	// trustFollowersAfter is how long a store must be silent before its followers' word is taken that it
@@ -32,25 +34,34 @@ const (
 type Link struct {
 	client *Client
 	shard  int
+	seat   *transport.Seat // may be nil
 }
 
 // To returns the way to a shard's leader.
-func (c *Client) To(shard int) Link { return Link{c, shard} }
+func (c *Client) To(shard int) Link { return Link{client: c, shard: shard} }
+
+// From has the first call to a known leader leave with a convoy. An attempt gives up the seat.
+func (l Link) From(seat *transport.Seat) Link {
+	l.seat = seat
+	return l
+}
 
 // Attempt finds the leader unless it is known, and then runs call. It gives up on a leader as soon as there is another, and
 // leaves that one for the next attempt: the old one may still say that it leads, and would win a new search if it is nearer.
 func (l Link) Attempt(ctx context.Context, leader *string, call func(context.Context) error) (err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer l.seat.GiveUp()
 	if *leader == "" || l.client.Histories.Doubts(l.shard, *leader) {
+		l.seat.GiveUp()
 		if *leader, err = l.Seek(ctx, ""); err != nil {
 			return err
 		}
 	}
 	tried, successor := *leader, make(chan string, 1)
-	peer := l.client.Peers.Apart(tried)
-	doubt := time.AfterFunc(pingAfter-peer.Overdue(), func() {
-		if !comesIntoDoubt(ctx, peer) {
+	peer, began := l.client.Peers.Apart(tried), time.Now()
+	doubt := time.AfterFunc(l.client.pingAfter()-peer.Overdue(), func() {
+		if !comesIntoDoubt(ctx, peer, began.Add(Patience)) {
 			return
 		}
 		name, _ := l.Seek(ctx, tried) // an error means that the attempt is over
@@ -58,24 +69,38 @@ func (l Link) Attempt(ctx context.Context, leader *string, call func(context.Con
 		cancel()
 	})
 	defer doubt.Stop()
-	if err = call(ctx); err != nil {
-		select {
-		case *leader = <-successor:
-		default:
-			*leader = ""
-		}
+	if err = call(ctx); err == nil {
+		l.client.noteTime(time.Since(began))
+		return nil
+	}
+	select {
+	case *leader = <-successor:
+	default:
+		*leader = ""
 	}
 	return err
 }
 
-// comesIntoDoubt waits until a leader is late with a ping, or the patience with it is over. It returns false if ctx ends first.
-func comesIntoDoubt(ctx context.Context, leader *transport.Peer) bool {
-	for end := time.Now().Add(Patience - pingAfter); ctx.Err() == nil && time.Now().Before(end); {
+// noteTime follows a call that has succeeded. Of two notes at once, one may be lost.
+func (c *Client) noteTime(took time.Duration) {
+	const calls = 32 // that the average goes by
+	usual := time.Duration(c.usualTime.Load())
+	c.usualTime.Store(int64(usual + (min(took, latestPing)-usual)/calls))
+}
+
+func (c *Client) pingAfter() time.Duration {
+	return min(max(2*time.Duration(c.usualTime.Load()), soonestPing), latestPing)
+}
+
+// comesIntoDoubt waits until a leader is late with a ping, or the patience with it ends. It returns false if ctx ends first.
+func comesIntoDoubt(ctx context.Context, leader *transport.Peer, patienceEnds time.Time) bool {
+	for ctx.Err() == nil && time.Now().Before(patienceEnds) {
 		leader.Probe()
-		if leader.Mute() >= muteFor {
+		left := muteFor - leader.Mute()
+		if left <= 0 {
 			break
 		}
-		sleep.For(ctx, min(max(muteFor-leader.Mute(), time.Millisecond), 2*pingAfter))
+		sleep.For(ctx, min(max(left, time.Millisecond), soonestPing))
 	}
 	return ctx.Err() == nil
 }
@@ -104,27 +129,25 @@ func (l Link) Hedge(ctx context.Context, leaderName, method string, request []by
 		reply []byte
 		err   error
 	}
-	peers, outcomes, calls := l.client.Peers, make(chan outcome), 0
-	leader, over := peers.Apart(leaderName), make(chan struct{})
-	defer close(over)
+	peers, failed := l.client.Peers, 0
+	leader, outcomes, calls := peers.Apart(leaderName), make(chan outcome, 1+mostRelays), []transport.Call(nil)
+	defer func() {
+		for _, c := range calls {
+			c.Cancel()
+		}
+	}()
 	call := func(name string) {
-		calls++
-		go func() {
-			reply, err := write.CallLeader(ctx, peers.Apart(name), leaderName, method, request)
-			select {
-			case outcomes <- outcome{reply, err}:
-			case <-over:
-			}
-		}()
+		method, request := write.ByWayOf(name, leaderName, method, request)
+		calls = append(calls, l.seat.Begin(ctx, peers.Apart(name), method, request, func(reply []byte, err error) { outcomes <- outcome{reply, err} }))
 	}
-	call(leader.Name())
+	call(leaderName)
 	probe := time.NewTicker(ProbeInterval)
 	defer probe.Stop()
 	for silence, relayed := leader.Overdue(), false; ; {
 		if !relayed && (silence >= Patience+4*peers.Delay() || leader.Flow() == transport.Clogged || !peers.Lists(leaderName)) {
 			relayed = true
 			for _, name := range l.client.Holders(l.shard) {
-				if name != leader.Name() {
+				if name != leaderName && len(calls) < cap(outcomes) {
 					call(name)
 				}
 			}
@@ -134,9 +157,11 @@ func (l Link) Hedge(ctx context.Context, leaderName, method string, request []by
 			if o.err == nil {
 				return o.reply, nil
 			}
-			if calls--; calls == 0 {
+			if failed++; failed == len(calls) {
 				return nil, fmt.Errorf("%s, the leader of shard %d: %w", leaderName, l.shard, o.err)
 			}
+		case <-ctx.Done():
+			return nil, fmt.Errorf("%s, the leader of shard %d: %w", leaderName, l.shard, ctx.Err())
 		case <-probe.C:
 			silence = leader.Silence()
 			leader.Echo()

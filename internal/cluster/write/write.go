@@ -137,15 +137,15 @@ func NewBatch(shard int, origin Origin, size int) *RecordWriter {
 	return &w
 }
 
-// CallLeader makes a call that only a shard's leader answers. If to is not that leader, it passes the call on.
-func CallLeader(ctx context.Context, to *transport.Peer, leader, method string, request []byte) ([]byte, error) {
-	if to.Name() != leader {
-		var e wire.Encoder
-		e.String(leader)
-		e.String(method)
-		method, request = MethodRelay, append(e.B, request...)
+// ByWayOf returns what to ask of a store, for a call that only a shard's leader answers. Any other store passes it on.
+func ByWayOf(store, leader, method string, request []byte) (string, []byte) {
+	if store == leader {
+		return method, request
 	}
-	return to.Call(ctx, method, request)
+	var e wire.Encoder
+	e.String(leader)
+	e.String(method)
+	return MethodRelay, append(e.B, request...)
 }
 
 // ParseReceipt reads the reply to a call of MethodCommit.
