@@ -728,7 +728,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [K57](bug-K57-other-stalls-of-writes.md) | Three rare faults stall writes for over 5 s (the longest is mended) |
 | [K58](bug-K58-the-wrong-status-at-the-edge-of-an-overload.md) | The wrong status at the edge of an overload (mended in part) |
 | [K59](bug-K59-a-slow-query-loses-every-pin.md) | A slow query beside a flood of writes gets 503 (mended in part) |
-| [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended in part) |
+| [K60](bug-K60-no-hand-off-with-tenants.md) | With `--tenants` or OTLP, a query node that is short of cores holds up its senders (mended) |
 | [K61](bug-K61-reads-that-hang-unnoticed.md) | A store whose reads hang unnoticed is hedged late (mended in part) |
 | [LF2](bug-LF2-a-rename-with-a-larger-offset.md) | A renamed group could still record among its old results |
 | [LY2](bug-LY2-a-query-node-keeps-state.md) | A query node keeps what it cannot compute again |

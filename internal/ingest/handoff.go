@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -40,6 +41,10 @@ const (
 )
 
 var errHelperLost = errors.New("another query node was given these samples and did not answer, so send them again")
+
+// errGivenBack ends a helper's work on a request that has new series of a tenant with a limit, which is exact only through one node. The
+// helper has stored the rest by then, and its reply is empty.
+var errGivenBack = errors.New("only the node that the sender has reached may grant its new series")
 
 // handedHeaders are those of a reply that come from the helper. No value of theirs has a space.
 var handedHeaders = [...]string{samplesWrittenHeader, histogramsWrittenHeader, exemplarsWrittenHeader, RefusedHeader}
@@ -173,7 +178,9 @@ func (h *handoff) choose(in arrival) string {
 	switch {
 	case h == nil, in.backfill, in.bytes < leastHandOffBytes, in.bytes > mostHandOffBytes, h.router.crowded():
 		return ""
-	case h.router.tenants.LimitsSeries(in.tenant), h.router.tenants.LimitsRate(in.tenant): // Those are exact only through one node.
+	case h.router.tenants.NearsRate(in.tenant): // A helper's refusal would count against the helper.
+		return ""
+	case h.router.tenants.LimitsSeries(in.tenant) && h.router.version() < version.V4: // An earlier release gives nothing back.
 		return ""
 	}
 	h.mu.Lock()
@@ -229,6 +236,10 @@ func (h *handoff) pass(helper string, header http.Header, in arrival) (status in
 	if status, refusal := parseHandedReply(reply, in.header); err == nil && status != 0 {
 		h.router.metrics.handedOff.WithLabelValues("answered").Inc()
 		return status, refusal
+	}
+	if err == nil && len(reply) == 0 {
+		h.router.metrics.handedOff.WithLabelValues("given_back").Inc()
+		return h.router.take(in)
 	}
 	h.router.metrics.handedOff.WithLabelValues("taken_back").Inc()
 	h.shun(helper)
@@ -294,6 +305,9 @@ func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Sc
 	defer account.Close()
 	header := http.Header{}
 	status, err := h.router.take(arrival{Protocol: p, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
+	if errors.Is(err, errGivenBack) {
+		return nil, nil
+	}
 	if !isFinal(status) {
 		return nil, failure.New(failure.Unavailable, "%s did not take the write: %v", h.name, err)
 	}

@@ -1,9 +1,11 @@
 package ingest
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -12,18 +14,25 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/otlp/otlptest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A soleTenant has sent every request.
 type soleTenant struct {
 	noTenants
-	limitsRate bool
+	nearsRate bool
+	granted   *atomic.Int64 // the new series that this node has let in; nil for no limit
 }
 
 func (soleTenant) SenderOf(*http.Request) (tenant.Scope, error) { return tenant.Parse("shop", "heir") }
-func (s soleTenant) LimitsRate(tenant.Scope) bool               { return s.limitsRate }
+func (s soleTenant) NearsRate(tenant.Scope) bool                { return s.nearsRate }
+func (s soleTenant) LimitsSeries(tenant.Scope) bool             { return s.granted != nil }
+
+func (s soleTenant) GrantSeries(_ context.Context, _ tenant.Scope, lives []Life) (Grant, error) {
+	s.granted.Add(int64(len(lives)))
+	return Grant{Denied: make([]bool, len(lives)), Settle: func() {}}, nil
+}
 
 // count returns how many series of a metric the first store comes to have.
 func (p *pair) count(t *testing.T, owner tenant.Scope, metric string) (n int) {
@@ -76,14 +85,35 @@ func TestOTLPIsHandedToANodeThatTranslatesItAlike(t *testing.T) {
 	}
 }
 
-func TestKnownTheWritesOfATenantWithALimitAreHandedOff(t *testing.T) {
-	var helped int
+// K60.
+func TestOnlyTheNodeThatASenderReachesGrantsItsSeries(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		withTenants := func(c *Config) { c.Tenants = soleTenant{limitsRate: true} }
-		p := startPairWith(t, withTenants, withTenants)
+		var here, there atomic.Int64
+		p := startPairWith(t, func(c *Config) { c.Tenants = soleTenant{granted: &here} }, func(c *Config) { c.Tenants = soleTenant{granted: &there} })
+		require.NoError(t, p.slow.router.leaders.Peers.Version().Raise(version.V4))
 		p.slow.coreWait.Store(int64(10 * time.Millisecond))
-		p.run(t, 12*time.Second, p.slow, p.helper)
-		helped = p.slow.handedOff("answered")
+		p.slow.router.handoff.share = 0.8
+		p.run(t, 3*time.Second, p.slow, p.helper) // Each request has a new series.
+		require.NotZero(t, p.slow.handedOff("given_back"))
+		require.Zero(t, p.slow.handedOff("answered")+p.slow.handedOff("taken_back"))
+		require.Equal(t, []int{p.sent / 2, p.sent / 2}, []int{int(here.Load()), int(there.Load())})
+
+		p.sent = 0 // so that the same series come again
+		time.Sleep(bulkSamples * time.Millisecond)
+		p.run(t, time.Second, p.slow)
+		require.NotZero(t, p.slow.handedOff("answered"))
 	})
-	known.Bug(t, "K60", func(t known.T) { require.NotZero(t, helped) })
+}
+
+// K60.
+func TestATenantsWritesAreHandedOffUnlessItNearsItsRate(t *testing.T) {
+	for _, nears := range []bool{false, true} {
+		bubble.Test(t, func(t *testing.T) {
+			withTenants := func(c *Config) { c.Tenants = soleTenant{nearsRate: nears} }
+			p := startPairWith(t, withTenants, withTenants)
+			p.slow.coreWait.Store(int64(10 * time.Millisecond))
+			p.run(t, 12*time.Second, p.slow, p.helper)
+			require.Equal(t, nears, p.slow.handedOff("answered") == 0)
+		})
+	}
 }

@@ -31,7 +31,7 @@ func newMetrics(registerer prometheus.Registerer, current func() strain) *metric
 		}, []string{"reason"}),
 		handedOff: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_ingest_requests_handed_off_total",
-			Help: "Requests that were passed to a query node with more cores to spare, by whether it answered or they were taken back.",
+			Help: "Requests that were passed to a query node with more cores to spare, by whether it answered, gave them back, or they were taken back.",
 		}, []string{"outcome"}),
 		batchSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "fanout_ingest_batch_duration_seconds",

@@ -12,6 +12,7 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -264,7 +265,9 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 	if cause == nil {
 		err = errUnplaced(samples.unplaced)
 	}
-	r.complain.Do(func() { r.logger.Warn("writes are failing", "err", err) })
+	if !errors.Is(err, errGivenBack) {
+		r.complain.Do(func() { r.logger.Warn("writes are failing", "err", err) })
+	}
 	return err
 }
 

@@ -23,7 +23,8 @@ type Tenants interface {
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
-	LimitsRate(tenant.Scope) bool
+	// NearsRate reports whether AdmitSamples may soon refuse a tenant.
+	NearsRate(tenant.Scope) bool
 	// LimitsSeries reports whether a tenant's new series need GrantSeries.
 	LimitsSeries(tenant.Scope) bool
 	GrantSeries(_ context.Context, _ tenant.Scope, _ []Life) (Grant, error)
@@ -45,7 +46,7 @@ func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return
 func (noTenants) OwnerOf(string) (tenant.Scope, error)                  { return tenant.Scope{}, nil }
 func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
 func (noTenants) RefundSamples(tenant.Scope, int)                       {}
-func (noTenants) LimitsRate(tenant.Scope) bool                          { return false }
+func (noTenants) NearsRate(tenant.Scope) bool                           { return false }
 func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }
 
 // admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.
@@ -122,6 +123,12 @@ func (r *Router) grantSeries(req *request) (settle func()) {
 // decideGrants grants or denies each series that wants a grant. The result needs settling even after an error.
 func (r *Router) decideGrants(ctx context.Context, req *request) (Grant, error) {
 	none := Grant{Settle: func() {}}
+	if req.handedOff != nil {
+		if slices.ContainsFunc(req.parts, func(p part) bool { return p.err != nil }) { // which may yet be stored
+			return none, errHelperLost
+		}
+		return none, errGivenBack
+	}
 	if err := r.grantKnownCopies(ctx, req, wanted); err != nil {
 		return none, err
 	}

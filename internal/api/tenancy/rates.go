@@ -70,9 +70,13 @@ func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter t
 	return 0, nil
 }
 
-// LimitsRate reports whether AdmitSamples may ever refuse a tenant.
-func (d *Directory) LimitsRate(sender tenant.Scope) bool {
-	return d.Limits().Of(sender.String())[settings.SampleRate] > 0
+// NearsRate reports whether a tenant has spent half of the samples that it may save up.
+func (d *Directory) NearsRate(sender tenant.Scope) bool {
+	m, rate := d.meters.of(sender.String()), d.Limits().Of(sender.String())[settings.SampleRate]
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.samples.refill(rate, time.Now())
+	return rate > 0 && m.samples.used >= float64(rate)*burst.Seconds()/2
 }
 
 // RefundSamples gives back the samples of a write that the cluster has failed.

@@ -186,6 +186,7 @@ func TestATenantGetsItsRateHoweverItIsSpread(t *testing.T) {
 	for _, used := range []int{1, 4} {
 		inWorld(t, 4, 1, map[settings.Limit]int64{settings.SampleRate: 1000}, func(t *testing.T, w *world) {
 			taken := 0
+			require.False(t, w.nodes[0].NearsRate(named("a")))
 			for i := range 10_000 {
 				if _, err := w.nodes[i%used].AdmitSamples(named("a"), 100); err == nil {
 					taken += 100
@@ -193,6 +194,9 @@ func TestATenantGetsItsRateHoweverItIsSpread(t *testing.T) {
 				time.Sleep(10 * ms)
 			}
 			require.InEpsilon(t, 1000*(100+burst.Seconds()), taken, 0.02)
+			require.True(t, w.nodes[0].NearsRate(named("a")))
+			time.Sleep(burst)
+			require.False(t, w.nodes[0].NearsRate(named("a")))
 		})
 	}
 }
