@@ -35,6 +35,7 @@ var commands = []struct {
 	{"resize", "Grow or shrink the cluster that `fanout up` runs, while it serves.", resizeCommand},
 	{"recover", "Make a shard that has stopped go on from the data that its running stores have. It is refused while the shard has a leader, and while any store of the topology does not answer. " + recoverRisk, recoverCommand},
 	{"status", "Show stores, shards and their lag. It fails unless a store can safely be restarted.", statusCommand},
+	{"placement", "Show how even the stores are, and which of them have a job.", placementCommand},
 	{"ha", "List the HA groups, with their elected and standby senders.", haCommand},
 	{"tenants", "List the tenants, with their series, samples and queries.", tenantsCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series, or a tenant's limits.", settingsCommand},

@@ -148,6 +148,7 @@ func (s *server) routes() {
 	s.handle(Anybody, reading, "/api/v1/status/runtimeinfo", s.serve(s.runtimeInfo), get)
 	s.route("status/tsdb", s.serve(s.tsdbStatus), get)
 	s.route("status/costs", s.serve(s.costStatus), get)
+	s.route("status/placement", s.serve(s.placementStatus), get)
 	s.route("status/ha", s.serve(s.haStatus), get)
 	s.handle(Anybody, reading, "/api/v1/status/tenants", s.serve(s.tenantStatus), get)
 	s.handle(Anybody, reading, "/api/v1/status/routes", s.serve(constant(&s.table)), get)

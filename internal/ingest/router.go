@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
@@ -170,6 +171,9 @@ func New(config Config) *Router {
 	}
 	return r
 }
+
+// Table returns the table of placement. After an error it is the last that this node has heard of.
+func (r *Router) Table(ctx context.Context) (*placement.Table, error) { return r.routes.Table(ctx) }
 
 // Admin returns the client for changes that are no samples. It shares the router's way to the shards, and ends with it.
 func (r *Router) Admin() *admin.Client { return r.admin }

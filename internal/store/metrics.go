@@ -23,6 +23,9 @@ var (
 	purgingDesc = shardDesc("purging", "1 while this replica's files or its log may still have deleted series.")
 	gapDesc     = shardDesc("unconfirmed_gap_seconds", "Downtime that expires nothing until an operator confirms it.")
 
+	keysDesc   = prometheus.NewDesc("fanout_placement_keys", "The jobs that have windows, counted once for each tenant and namespace. Only the replicas of shard 0 say.", nil, nil)
+	closedDesc = prometheus.NewDesc("fanout_placement_closed_tenants", "The tenants whose new jobs get no windows, since they have too many; +Inf if that holds for all.", nil, nil)
+
 	settingDesc = prometheus.NewDesc("fanout_setting", "A setting of the cluster, as this store knows it. Durations are in seconds.", []string{"name"}, nil)
 	ignoredDesc = prometheus.NewDesc("fanout_setting_flag_ignored", "1 if this store's flag disagrees with the cluster's setting.", []string{"name"}, nil)
 )
@@ -31,7 +34,7 @@ var (
 type collector struct{ node *Node }
 
 func (collector) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, activeDesc, usageDesc, purgingDesc, gapDesc, settingDesc, ignoredDesc} {
+	for _, desc := range []*prometheus.Desc{sealDesc, seriesDesc, activeDesc, usageDesc, purgingDesc, gapDesc, keysDesc, closedDesc, settingDesc, ignoredDesc} {
 		out <- desc
 	}
 }
@@ -53,6 +56,15 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 		}
 		gauge(purgingDesc, oneIf(r.Purging()))
 		gauge(gapDesc, float64(r.Status().Gap.Millis)/1000)
+	}
+	if r := c.node.Shard(settings.DecidingShard); r != nil {
+		t := r.Table()
+		closed := float64(len(t.ClosedTenants))
+		if t.Closed {
+			closed = math.Inf(1)
+		}
+		out <- prometheus.MustNewConstMetric(keysDesc, prometheus.GaugeValue, float64(t.Len()))
+		out <- prometheus.MustNewConstMetric(closedDesc, prometheus.GaugeValue, closed)
 	}
 	known := c.node.settingsInForce()
 	if known.Version == 0 {

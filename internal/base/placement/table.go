@@ -36,7 +36,13 @@ type Terms struct {
 	ClosedTenants []uint64
 }
 
-func (t Terms) proto() *placementpb.Terms {
+// Closes reports whether no more keys of a tenant get rows.
+func (t *Terms) Closes(tenant uint64) bool {
+	_, closed := slices.BinarySearch(t.ClosedTenants, tenant)
+	return closed || t.Closed
+}
+
+func (t *Terms) proto() *placementpb.Terms {
 	return &placementpb.Terms{Epoch: t.Epoch, RingFirst: t.RingFirst, Closed: t.Closed, ClosedTenants: t.ClosedTenants}
 }
 
@@ -65,8 +71,7 @@ func (t *Table) Row(id ID) (row *Row, known bool) {
 			return e.Row, true
 		}
 	}
-	_, closed := slices.BinarySearch(t.ClosedTenants, id.Tenant)
-	return nil, closed || t.Closed
+	return nil, t.Closes(id.Tenant)
 }
 
 // All yields the rows, in no order.

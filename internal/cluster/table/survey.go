@@ -41,7 +41,9 @@ func Survey(ctx context.Context, peers *transport.Peers, t *topology.Topology, b
 				mu.Lock()
 				defer mu.Unlock()
 				for _, l := range answer.Loads {
-					loads[l.Shard] = l
+					if slices.Contains(question.Shards, l.Shard) {
+						loads[l.Shard] = l
+					}
 				}
 			})
 		}

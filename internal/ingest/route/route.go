@@ -86,6 +86,12 @@ func (r *Router) Await(patience time.Duration) error {
 	return r.rows.Await(ctx)
 }
 
+// Table fetches the table's changes, and returns the node's copy whether or not that has failed.
+func (r *Router) Table(ctx context.Context) (*placement.Table, error) {
+	err := r.rows.Ask(ctx, nil)
+	return r.rows.Table(), err
+}
+
 // Learn takes in what a shard goes by.
 func (r *Router) Learn(fence *write.Fence) {
 	switch own := r.rows.Table().Epoch; {
