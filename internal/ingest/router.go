@@ -155,7 +155,7 @@ func New(config Config) *Router {
 	r.leaders = leader.New(r.ctx, leader.Config{Peers: config.Peers, Holders: config.Holders, Splits: splits, Histories: config.Histories})
 	var rows route.Rows = route.NoRows{}
 	if config.Settings != nil {
-		rows = table.NewClient(r.ctx, r.leaders, config.Settings)
+		rows = table.NewClient(r.ctx, r.leaders, r.pool, config.Settings)
 	}
 	r.routes = route.New(r.ctx, rows, r.leaders, r.pool, config.Registerer)
 	r.rulings = client.New(r.ctx, rulingHost{r}, r.leaders, r.pool, config.Pending, config.Logger)

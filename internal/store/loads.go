@@ -39,7 +39,7 @@ func (g *loadGauge) start(ctx context.Context, n *Node, running *sync.WaitGroup)
 			select {
 			case <-g.wanted:
 				t := n.topology.Load()
-				loads, _ := table.Survey(ctx, n.config.Peers, t, false, loadsPatience) // A shard that is silent keeps its last load.
+				loads, _ := table.Survey(ctx, n.config.Peers, t, loadsPatience, nil) // A shard that is silent keeps its last load.
 				for _, l := range loads {
 					known[l.Shard] = l
 				}

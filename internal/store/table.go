@@ -122,24 +122,23 @@ func (n *Node) meet(ctx context.Context, r *shard.Replica, needs []placement.Nee
 		return failure.New(failure.Unavailable, "the cluster's settings give no key a row")
 	}
 	loads, heard := n.placer.loads.recent(ctx)
-	_, err := n.plan(ctx, r, func(p *planner.Planner, t *placement.Table, day int32) *placement.Table {
+	return n.plan(ctx, r, func(p *planner.Planner, t *placement.Table, day int32) *placement.Table {
 		if heard.After(n.placer.heard) {
 			p.Report(loads)
 			n.placer.heard = heard
 		}
 		return p.Decide(t, needs, day)
 	})
-	return err
 }
 
-// plan commits what decide makes of the table, and reports whether that is a change.
-func (n *Node) plan(ctx context.Context, r *shard.Replica, decide func(p *planner.Planner, t *placement.Table, day int32) *placement.Table) (bool, error) {
+// plan commits what decide makes of the table.
+func (n *Node) plan(ctx context.Context, r *shard.Replica, decide func(p *planner.Planner, t *placement.Table, day int32) *placement.Table) error {
 	p := &n.placer
 	select {
 	case p.turn <- struct{}{}:
 		defer func() { <-p.turn }()
 	case <-ctx.Done():
-		return false, ctx.Err()
+		return ctx.Err()
 	}
 	s := r.Settings()
 	if now := (basis{n.topology.Load(), s.Version}); now != p.basis {
@@ -148,9 +147,9 @@ func (n *Node) plan(ctx context.Context, r *shard.Replica, decide func(p *planne
 	t := r.Table()
 	next := decide(p.planner, t, planner.Day(r.Status().Now))
 	if next == t {
-		return false, nil
+		return nil
 	}
-	return true, r.ChangeTable(ctx, t, next)
+	return r.ChangeTable(ctx, t, next)
 }
 
 // doPlacersChores begins rows once the cluster has grown or been upgraded into windows, and reviews them.
@@ -186,35 +185,38 @@ func (n *Node) doPlacersChores(ctx context.Context) {
 	}
 }
 
-func (n *Node) review(ctx context.Context, r *shard.Replica) error {
+func (n *Node) review(ctx context.Context, r *shard.Replica) (err error) {
 	var sizes map[placement.ID]planner.Size
-	if t := n.topology.Load(); planner.Narrows(t, r.Settings().Mode()) {
-		loads, err := table.Survey(ctx, n.config.Peers, t, true, choreTimeout/4)
-		if err != nil {
+	if planner.Narrows(n.topology.Load(), r.Settings().Mode()) && r.Table().Len() > 0 {
+		if sizes, err = n.surveySizes(ctx, r.Table()); err != nil {
 			return err
 		}
-		sizes = sizesIn(loads)
 	}
-	const mostRounds = 100
-	for range mostRounds {
-		before := r.Table()
-		changed, err := n.plan(ctx, r, func(p *planner.Planner, t *placement.Table, day int32) *placement.Table {
-			return p.Review(t, sizes, day)
+	for {
+		var changed uint64
+		err := n.plan(ctx, r, func(p *planner.Planner, t *placement.Table, day int32) *placement.Table {
+			next := p.Review(t, sizes, day)
+			changed = next.Position() - t.Position()
+			return next
 		})
-		if err != nil || !changed || r.Table().Position()-before.Position() < planner.MostReviewed {
+		if err != nil || changed < planner.MostReviewed {
 			return err
 		}
 	}
-	return nil
 }
 
-func sizesIn(loads []*table.Load) map[placement.ID]planner.Size {
+// surveySizes puts all series without a row under the zero ID.
+func (n *Node) surveySizes(ctx context.Context, t *placement.Table) (map[placement.ID]planner.Size, error) {
+	// The gauge's survey shows which stores are silent, and it closes the links in the end.
+	n.placer.loads.recent(ctx)
+	sleep.For(ctx, loadsPatience)
 	sizes := map[placement.ID]planner.Size{}
-	for _, l := range loads {
-		for _, key := range l.Keys {
-			id := placement.IDOf(key.Id)
-			sizes[id] = planner.Size{Series: sizes[id].Series + key.Series, Samples: sizes[id].Samples + key.Samples}
+	_, err := table.Survey(ctx, n.config.Peers, n.topology.Load(), choreTimeout/4, func(key *table.KeyLoad) {
+		id := placement.IDOf(key.Id)
+		if row, _ := t.Row(id); row == nil {
+			id = placement.ID{}
 		}
-	}
-	return sizes
+		sizes[id] = planner.Size{Series: sizes[id].Series + key.Series, Samples: sizes[id].Samples + key.Samples}
+	})
+	return sizes, err
 }

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -29,7 +30,7 @@ func (c *watched) setPlacement(mode placement.Mode) {
 
 func (c *watched) tableClient() *table.Client {
 	leaders := leader.New(c.t.Context(), leader.Config{Peers: c.peers, Holders: c.feed.Holders, Splits: c.feed, Histories: c.feed})
-	return table.NewClient(c.t.Context(), leaders, c.feed.Settings)
+	return table.NewClient(c.t.Context(), leaders, nil, c.feed.Settings)
 }
 
 func startPlacing(t *testing.T, mode placement.Mode) *watched {
@@ -177,5 +178,44 @@ func TestAClientShowsWhatShardsKnowUntilAnotherEpoch(t *testing.T) {
 		require.EqualValues(t, 7, client.Table().Epoch)
 		require.Equal(t, longer[0].Windows, rowOf(t, client, needs[0]).Windows)
 		require.Equal(t, longer[1].Generations()-1, rowOf(t, client, needs[1]).Generations())
+	})
+}
+
+func TestAReviewHearsOfEachJobsSamplesAndGivesItAWindow(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startRouted(t, 1, placement.Windows)
+		c.setMode(placement.Hash)
+		const series, fast, slow = 30, 5 * time.Second, 30 * time.Second
+		for passed := time.Duration(0); passed < 6*time.Minute; passed += fast {
+			var scrape []routedSample
+			for i := range series {
+				scrape = append(scrape, routedSample{labels.FromStrings("__name__", "m", "job", "fast", "i", fmt.Sprint(i)), time.Now().UnixMilli()})
+				if passed%slow == 0 {
+					scrape = append(scrape, routedSample{labels.FromStrings("__name__", "m", "job", "slow", "i", fmt.Sprint(i)), time.Now().UnixMilli()})
+				}
+			}
+			c.send(scrape, 0, false)
+			time.Sleep(fast)
+		}
+		peers := c.Peers("query-0")
+		defer peers.Close()
+		c.Stores[0].Stop() // which would be asked first
+		gotSeries, gotSamples := map[placement.ID]int64{}, map[placement.ID]int64{}
+		_, err := table.Survey(t.Context(), peers, c.Layout, time.Second, func(key *table.KeyLoad) {
+			gotSeries[placement.IDOf(key.Id)] += key.Series
+			gotSamples[placement.IDOf(key.Id)] += key.Samples
+		})
+		require.NoError(t, err)
+		fastID, slowID := placement.Key{Job: "fast"}.ID(), placement.Key{Job: "slow"}.ID()
+		require.Equal(t, map[placement.ID]int64{fastID: series, slowID: series}, gotSeries)
+		require.InEpsilon(t, float64(slow/fast), float64(gotSamples[fastID])/float64(gotSamples[slowID]), 0.25)
+
+		isNarrow := func() bool {
+			row, _ := c.Stores[1].Shard(0).Table().Row(slowID)
+			return row.Narrow()
+		}
+		require.False(t, isNarrow())
+		c.setMode(placement.Windows)
+		require.Eventually(t, isNarrow, time.Minute, time.Second)
 	})
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -37,6 +38,8 @@ type Client struct {
 	wake     chan struct{}                   // holds a token while next has callers
 
 	mu      sync.Mutex
+	memory  *budget.Share
+	charged int64
 	copied  *placement.Table // nil until a replica has answered
 	learned map[placement.ID]*placement.Row
 	changed chan struct{} // is closed and replaced with shown
@@ -53,8 +56,11 @@ type round struct {
 func newRound() *round { return &round{needs: placement.Needs{}, done: make(chan struct{})} }
 
 // NewClient returns a client that follows the table until ctx ends. It makes no call while the settings say that no key has a row.
-func NewClient(ctx context.Context, leaders *leader.Client, inForce func() settings.Settings) *Client {
-	c := &Client{leaders: leaders, settings: inForce, wake: make(chan struct{}, 1), learned: map[placement.ID]*placement.Row{}, changed: make(chan struct{}), next: newRound()}
+func NewClient(ctx context.Context, leaders *leader.Client, pool *budget.Pool, inForce func() settings.Settings) *Client {
+	c := &Client{
+		leaders: leaders, settings: inForce, memory: pool.Share(0), wake: make(chan struct{}, 1),
+		learned: map[placement.ID]*placement.Row{}, changed: make(chan struct{}), next: newRound(),
+	}
 	c.shown.Store(new(placement.Table))
 	go c.follow(ctx)
 	return c
@@ -137,8 +143,20 @@ func (c *Client) Learn(row *placement.Row) {
 // show needs the lock.
 func (c *Client) show(t *placement.Table) {
 	c.shown.Store(t)
+	c.charge(t.Bytes())
 	close(c.changed)
 	c.changed = make(chan struct{})
+}
+
+// charge needs the lock. Writes cannot do without the table, so memory that is not free now is charged at a later change.
+func (c *Client) charge(bytes int64) {
+	switch more := bytes - c.charged; {
+	case more < 0:
+		c.memory.Release(-more)
+	case !c.memory.Reserve(more):
+		return
+	}
+	c.charged = bytes
 }
 
 // take replaces the copy, unless a follower's comes after the leader's.
@@ -173,7 +191,10 @@ func (c *Client) follow(ctx context.Context) {
 		}
 		c.mu.Lock()
 		r, copied := c.next, c.copied
-		if ctx.Err() == nil { // or else later callers get the same error
+		ended := ctx.Err() != nil
+		if ended { // Later callers get this round's error.
+			c.charge(0)
+		} else {
 			c.next = newRound()
 		}
 		needs := slices.Collect(maps.Values(r.needs))
@@ -184,7 +205,7 @@ func (c *Client) follow(ctx context.Context) {
 			}
 		}
 		close(r.done)
-		if r == c.next {
+		if ended {
 			return
 		}
 	}

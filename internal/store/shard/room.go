@@ -6,11 +6,11 @@ type room struct {
 	cramped bool  // queries hold some of that for now
 }
 
-// reserveHA accounts for the memory that the state of HA groups takes, and beside it the limiter and the fence.
+// reserveHA accounts for the memory that the state of HA groups takes, and beside it the limiter, the fence and the table.
 func (m *Machine) reserveHA() {
 	share := m.config.HA
 	elected, besides := m.elections.Memory()
-	besides += m.limiter.bytes() + m.fence.bytes()
+	besides += m.limiter.bytes() + m.fence.bytes() + m.table.Load().Bytes()
 	more := m.groups.bytes + m.ruling.Book.Bytes() + elected + besides - m.reserved
 	if more < 0 {
 		share.Release(-more)
