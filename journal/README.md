@@ -10,6 +10,9 @@ Add a line here for each new entry; a test checks that.
 | | Shape |
 | --- | --- |
 | [001](001-shard-by-labels-without-the-name.md) | Shard by a hash of the labels, without the name |
+| [810](810-let-shard-0-plan-and-log-only-rows.md) | Let shard 0's leader plan the windows, and log only rows |
+| [811](811-widen-by-quotas-and-review-by-sizes.md) | Widen by quotas, and review by sizes |
+| [812](812-keep-the-meaning-of-limits-with-windows.md) | Keep the meaning of limits on series with windows |
 | [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
 | [051](051-measure-every-shape-on-the-same-data.md) | Measure every shape of query, with all subjects holding the same untidy data |
 | [052](052-lay-packages-out-by-role.md) | Lay the packages out by role, and return what a cached value rests on |

@@ -1,0 +1,60 @@
+# 811: Widen by quotas, and review by sizes
+
+## Problem
+
+A job should be on few triples, no store should have over 1.3 times the mean, and a key should have few generations, since a new series asks a shard of each. The planner learns a job's size only as it is written.
+
+## Options
+
+[The simulation](../internal/base/placement/planner/world_test.go) runs the real planner against series that are a fluid. Each fleet has 150 million series on 134 triples, and arrives shuffled or job by job. "Few" is 110,000 series on 32 triples.
+*Mix* is the mean of the triples that a query asks, in the worst of the lab's mixes. Each figure is the worst of 3 seeds, or of 20 for "few". The commit `55c00dde` has the search, as `TestSweep`. Each row changes one number of the first.
+
+| Policy | Fullest: shuffled; by job; few | Mix: shuffled; by job | Most generations |
+| --- | --- | --- | --- |
+| A sixth of the mean, widths times 3, swaps at 12% over, at least 512 series a triple | 1.15; 1.20; 1.27 | 22; 32 | 9 |
+| A quarter of the mean | 1.20; 1.34; 1.27 | 20; 27 | 19 |
+| An eighth | 1.11; 1.20; 1.27 | 24; 36 | 6 |
+| Widths times 2 | 1.19; 1.24; 1.27 | 21; 30 | 12 |
+| Times 4 | 1.15; 1.21; 1.25 | 23; 33 | 9 |
+| Swaps at 8% | 1.17; 1.20; 1.36 | 23; 31 | 12 |
+| At 16% | 1.17; 1.25; 1.27 | 22; 32 | 7 |
+| At least 256 series | 1.17; 1.22; 1.15 | 23; 33 | 12 |
+| At least 8,192 | 1.14; 1.20; 5.37 | 21; 26 | 7 |
+| A first window of one triple | 1.20; 1.31; 1.25 | 22; 33 | 10 |
+| A key may take half of the mean while its triples have room, with swaps at 16% (`1f2f8cfe`) | 1.29; 1.31; 1.27 | 21; 28 | 9 |
+| **Chosen, with the repairs below; worst of 12 seeds** | **1.17; 1.23; 1.19** | **22; 37** | **12** |
+
+A median job was on 2 triples in nearly every run. After 14 days of churn the chosen policy gave 1.07, a mix of 22, and 2.0 generations for a mean key.
+
+## Choice
+
+A sixth of the mean, widths of 2, 4, 10, 28, swaps at 15%, and at least 384 series. A quota counts a key's series of all generations on a shard, so the shard that asks tells the planner all that it needs.
+
+**It misses the mix of 25 for a fleet that arrives job by job.** The first job of an empty cluster is all of its load, and must be spread. No policy reached 25 there, and each that came nearer broke the balance, which no later decision can mend.
+Reviews narrow those windows: 12 days later the mix was 24.
+
+With real hashes, from `go test ./internal/lab/seed -run XXX -bench Spread -benchtime 1x`, aged, with two days of history:
+
+SPREAD
+
+**Write CPU** is even between triples, but not within one. `medium` arrived by remote write at 48 empty stores on 3 cores, once with each placement. In the second half minute:
+
+| Fullest over the mean | `hash` | Windows |
+| --- | --- | --- |
+| Series | 1.04 | 1.10 |
+| Samples applied, in the whole minute | 1.05 | 1.10 |
+| CPU of a triple | 1.11 | 1.17 |
+| CPU of a store | 1.47 | 1.61 |
+
+One store leads all three shards of its triple, and used 1.6 to 1.8 times the CPU of a follower. So a store misses 1.3 under either placement. In the first half minute, while all series were new, windows cost the stores 18% more CPU, and in the second 14% less.
+
+## What failed
+
+- **A swapped-in triple took the whole quota.** The quota was what the crowded triple had plus the grant, and a new triple begins at nothing. Job by job, that left 1.30 in the worst of 12 seeds. Starting such a quota afresh made keys wander, through 26 generations. It is now cut to a sixth of the mean, which raised that mix from 31 to 37.
+- **A review undid each deploy.** A deploy doubles a job for some minutes, so the window widened, and was narrowed days later: 25 generations in 7 months. A job that runs once a night did the same. The first design kept each key's peak of 30 days, which would be more replicated state.
+  Now a key gets more slack with each generation, and keeps a window for twice as many days with every second one. A year of deploys left at most 7 with the slack alone.
+- **Widths of 2 and then 6** put a median job of `medium` on 7 of 32 triples, since a job of a few targets is often ahead of its share while the fleet arrives. The second width is now 4.
+
+## Wrong guesses
+
+We expected the least quota to follow the stores' memory. A constant does as well, and lets the seeder decide as a cluster would.
