@@ -55,7 +55,7 @@ func (s *server) placementStatus(c *call) error {
 		return c.replyWith(shown)
 	}
 	var warnings []string
-	loads, err := table.Survey(c.Context(), s.Peers, t, patience, nil)
+	loads, err := table.Survey(c.Context(), s.Peers, t, patience, nil, func(*table.KeyLoad) {})
 	if err != nil {
 		warnings = append(warnings, "the stores' loads are not whole: "+err.Error())
 	}

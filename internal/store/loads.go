@@ -3,47 +3,59 @@ package store
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/placement/planner"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/table"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 const (
-	// loadsWait is how long a decision waits for new ones, if the last are older than loadsStale.
+	// loadsWait is how long a decision waits for a survey, if it needs sizes or the last is older than loadsStale.
 	loadsWait, loadsStale = 200 * time.Millisecond, time.Second
 	// loadsPatience is how long one store is given.
 	loadsPatience = 500 * time.Millisecond
+	// loadsPause is the least time between two surveys.
+	loadsPause = 20 * time.Millisecond
 	// loadsIdle is the time without a survey after which its links are closed, or else they would be pinged for ever.
 	loadsIdle = time.Minute
+	// mostSized bounds the keys of one survey. The planner estimates the sizes of others.
+	mostSized = 256
 )
 
 // A loadGauge surveys the shards' loads, but only while the planner has decisions to make.
 type loadGauge struct {
-	wanted chan struct{} // holds a token while a survey is
+	wanted chan struct{} // holds a token while the next survey is
 
-	mu    sync.Mutex
-	loads []planner.Load
-	heard time.Time
-	next  chan struct{} // is closed after the next survey
+	mu         sync.Mutex
+	last, next *survey
 }
 
+// A survey is not modified once it is done.
+type survey struct {
+	done  chan struct{}
+	sizes map[placement.ID]int64 // the active series of some keys. It is nil if some shard has not answered
+	loads []planner.Load
+	heard time.Time
+}
+
+func newSurvey() *survey { return &survey{done: make(chan struct{}), sizes: map[placement.ID]int64{}} }
+
 func (g *loadGauge) start(ctx context.Context, n *Node, running *sync.WaitGroup) {
-	g.wanted, g.next = make(chan struct{}, 1), make(chan struct{})
+	g.wanted, g.last, g.next = make(chan struct{}, 1), new(survey), newSurvey()
 	running.Go(func() {
 		var idle <-chan time.Time
-		for known := map[uint32]*table.Load{}; ; {
+		for known := map[uint32]planner.Load{}; ; {
 			select {
 			case <-g.wanted:
-				t := n.topology.Load()
-				loads, _ := table.Survey(ctx, n.config.Peers, t, loadsPatience, nil) // A shard that is silent keeps its last load.
-				for _, l := range loads {
-					known[l.Shard] = l
-				}
-				g.publish(known)
+				g.survey(ctx, n, known)
+				sleep.For(ctx, loadsPause)
 				idle = time.After(loadsIdle)
 			case <-idle:
 				for _, store := range n.topology.Load().Stores() {
@@ -56,43 +68,57 @@ func (g *loadGauge) start(ctx context.Context, n *Node, running *sync.WaitGroup)
 	})
 }
 
-func (g *loadGauge) publish(known map[uint32]*table.Load) {
-	var loads []planner.Load
-	for _, l := range known {
-		loads = append(loads, planner.Load{Owned: l.Owned(), Series: l.Series})
+// survey makes the next one. A shard that is silent keeps the load that is known of it.
+func (g *loadGauge) survey(ctx context.Context, n *Node, known map[uint32]planner.Load) {
+	g.mu.Lock()
+	s := g.next
+	g.next = newSurvey()
+	g.mu.Unlock()
+	var about table.LoadQuestion
+	for id := range s.sizes {
+		about.Keys = append(about.Keys, id.Proto())
 	}
+	loads, err := table.Survey(ctx, n.config.Peers, n.topology.Load(), loadsPatience, &about, func(key *table.KeyLoad) {
+		s.sizes[placement.IDOf(key.Id)] += key.Series
+	})
+	if err != nil {
+		s.sizes = nil
+	}
+	for _, l := range loads {
+		known[l.Shard] = planner.Load{Owned: l.Owned(), Series: l.Series}
+	}
+	s.loads, s.heard = slices.Collect(maps.Values(known)), time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.loads, g.heard = loads, time.Now()
-	close(g.next)
-	g.next = make(chan struct{})
-	select {
-	case <-g.wanted:
-	default:
-	}
+	g.last = s
+	close(s.done)
 }
 
-// recent returns the last loads, and when they were heard.
-func (g *loadGauge) recent(ctx context.Context) ([]planner.Load, time.Time) {
+// recent returns a survey, with the sizes of some keys if those are found in time.
+func (g *loadGauge) recent(ctx context.Context, keys []placement.ID) survey {
 	g.mu.Lock()
-	age, next := time.Since(g.heard), g.next
+	last, next := *g.last, g.next
+	for _, id := range keys[:min(len(keys), mostSized-len(next.sizes))] {
+		next.sizes[id] = 0
+	}
 	g.mu.Unlock()
-	if age > planner.ReportPeriod {
+	age := time.Since(last.heard)
+	if age > planner.ReportPeriod || len(keys) > 0 {
 		select {
 		case g.wanted <- struct{}{}:
 		default:
 		}
 	}
-	if age > loadsStale {
+	if age > loadsStale || len(keys) > 0 {
 		select {
-		case <-next:
+		case <-next.done:
+			return *next
 		case <-time.After(loadsWait):
 		case <-ctx.Done():
 		}
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.loads, g.heard
+	last.sizes = nil
+	return last
 }
 
 func (n *Node) handleLoads(ctx context.Context, body []byte) ([]byte, error) {
@@ -103,7 +129,7 @@ func (n *Node) handleLoads(ctx context.Context, body []byte) ([]byte, error) {
 	var answer table.LoadAnswer
 	for _, id := range question.Shards {
 		if r, err := n.serving(int(id)); err == nil {
-			if l, err := loadOf(&r, question.ByKey); err == nil { // or else another replica is asked
+			if l, err := loadOf(&r, &question); err == nil { // or else another replica is asked
 				answer.Loads = append(answer.Loads, l)
 			}
 		}
@@ -111,7 +137,7 @@ func (n *Node) handleLoads(ctx context.Context, body []byte) ([]byte, error) {
 	return n.marshalHeld(ctx, &answer)
 }
 
-func loadOf(r *shard.Replica, byKey bool) (*table.Load, error) {
+func loadOf(r *shard.Replica, about *table.LoadQuestion) (*table.Load, error) {
 	owned, series := r.Range(), r.ActiveByKey()
 	if series == nil {
 		return nil, errors.New("its labels are damaged")
@@ -120,7 +146,12 @@ func loadOf(r *shard.Replica, byKey bool) (*table.Load, error) {
 	for _, n := range series {
 		l.Series += n
 	}
-	if !byKey {
+	if !about.AllKeys {
+		for _, key := range about.Keys {
+			if n := series[placement.IDOf(key)]; n > 0 {
+				l.Keys = append(l.Keys, &table.KeyLoad{Id: key, Series: n})
+			}
+		}
 		return l, nil
 	}
 	samples, err := r.SamplesByKey(series)

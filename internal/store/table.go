@@ -121,11 +121,22 @@ func (n *Node) meet(ctx context.Context, r *shard.Replica, needs []placement.Nee
 	if !r.Settings().HasRows {
 		return failure.New(failure.Unavailable, "the cluster's settings give no key a row")
 	}
-	loads, heard := n.placer.loads.recent(ctx)
+	var crowded []placement.ID
+	for _, need := range needs {
+		if need.Row != nil && !need.IsMetBy(r.Table()) {
+			crowded = append(crowded, need.ID)
+		}
+	}
+	found := n.placer.loads.recent(ctx, crowded)
+	for i, need := range needs {
+		if size, known := found.sizes[need.ID]; known {
+			needs[i].Size = max(size, need.Active) // A follower may have answered.
+		}
+	}
 	return n.plan(ctx, r, func(p *planner.Planner, t *placement.Table, day int32) *placement.Table {
-		if heard.After(n.placer.heard) {
-			p.Report(loads)
-			n.placer.heard = heard
+		if found.heard.After(n.placer.heard) {
+			p.Report(found.loads)
+			n.placer.heard = found.heard
 		}
 		return p.Decide(t, needs, day)
 	})
@@ -208,10 +219,10 @@ func (n *Node) review(ctx context.Context, r *shard.Replica) (err error) {
 // surveySizes puts all series without a row under the zero ID.
 func (n *Node) surveySizes(ctx context.Context, t *placement.Table) (map[placement.ID]planner.Size, error) {
 	// The gauge's survey shows which stores are silent, and it closes the links in the end.
-	n.placer.loads.recent(ctx)
+	n.placer.loads.recent(ctx, nil)
 	sleep.For(ctx, loadsPatience)
 	sizes := map[placement.ID]planner.Size{}
-	_, err := table.Survey(ctx, n.config.Peers, n.topology.Load(), choreTimeout/4, func(key *table.KeyLoad) {
+	_, err := table.Survey(ctx, n.config.Peers, n.topology.Load(), choreTimeout/4, &table.LoadQuestion{AllKeys: true}, func(key *table.KeyLoad) {
 		id := placement.IDOf(key.Id)
 		if row, _ := t.Row(id); row == nil {
 			id = placement.ID{}

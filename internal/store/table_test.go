@@ -201,7 +201,7 @@ func TestAReviewHearsOfEachJobsSamplesAndGivesItAWindow(t *testing.T) {
 		defer peers.Close()
 		c.Stores[0].Stop() // which would be asked first
 		gotSeries, gotSamples := map[placement.ID]int64{}, map[placement.ID]int64{}
-		_, err := table.Survey(t.Context(), peers, c.Layout, time.Second, func(key *table.KeyLoad) {
+		_, err := table.Survey(t.Context(), peers, c.Layout, time.Second, &table.LoadQuestion{AllKeys: true}, func(key *table.KeyLoad) {
 			gotSeries[placement.IDOf(key.Id)] += key.Series
 			gotSamples[placement.IDOf(key.Id)] += key.Samples
 		})

@@ -82,6 +82,8 @@ func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
 	use("all zones")
 	output, _ := harness.Run(t, next, "settings", "--url", c.URL, "--exemplar-memory", "16MiB")
 	require.Contains(t, output, "--finish")
+	output, _ = harness.Run(t, next, "settings", "--url", c.URL, "--placement", "windows")
+	require.Contains(t, output, "--finish")
 	harness.MustRun(t, next, "upgrade", "--url", c.URL, "--finish")
 	use("finished")
 	for _, n := range c.Nodes {

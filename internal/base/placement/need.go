@@ -12,6 +12,8 @@ type Need struct {
 	Owned  topology.Range // the shard's
 	Active int64          // the key's active series there
 	Full   bool           // a limit on series is in the way, and not just the quota
+
+	Size int64 // the key's active series on all shards, if the deciding shard has found that out
 }
 
 // IsMetBy reports whether a table has the answer.

@@ -21,8 +21,9 @@ const largeCallsAtOnce = 8
 // Survey asks one replica of each shard for its load, and gives each so long before it asks another. It returns the
 // loads that it has got, by rising shard. It fails unless they are those of all the topology's shards, with the topology's hashes.
 //
-// Unless addKey is nil, it is called for each key of each load, one at a time. The loads do not keep those, since there may be millions.
-func Survey(ctx context.Context, peers *transport.Peers, t *topology.Topology, patience time.Duration, addKey func(*KeyLoad)) ([]*Load, error) {
+// The question, which may be nil, says which keys to ask about. addKey is called for each key of each load, one at a time.
+// The loads do not keep those, since there may be millions.
+func Survey(ctx context.Context, peers *transport.Peers, t *topology.Topology, patience time.Duration, about *LoadQuestion, addKey func(*KeyLoad)) ([]*Load, error) {
 	var mu sync.Mutex
 	loads, asked := map[uint32]*Load{}, map[string]bool{}
 	for range topology.Replicas {
@@ -31,11 +32,11 @@ func Survey(ctx context.Context, peers *transport.Peers, t *topology.Topology, p
 			stores = slices.DeleteFunc(slices.Clone(stores), func(name string) bool { return asked[name] })
 			if loads[uint32(shard)] == nil && len(stores) > 0 {
 				store := stores[max(slices.IndexFunc(stores, func(name string) bool { return !peers.Apart(name).Doubtful() }), 0)]
-				questions[store] = &LoadQuestion{Shards: append(questions[store].GetShards(), uint32(shard)), ByKey: addKey != nil}
+				questions[store] = &LoadQuestion{Shards: append(questions[store].GetShards(), uint32(shard)), AllKeys: about.GetAllKeys(), Keys: about.GetKeys()}
 			}
 		}
 		var calls errgroup.Group
-		if addKey != nil {
+		if about.GetAllKeys() {
 			calls.SetLimit(largeCallsAtOnce)
 		}
 		for store, question := range questions {
@@ -74,6 +75,6 @@ func askLoads(ctx context.Context, store *transport.Peer, question *LoadQuestion
 		return nil
 	}
 	return slices.DeleteFunc(answer.Loads, func(l *Load) bool {
-		return !slices.Contains(question.Shards, l.Shard) || len(l.Keys) > 0 && !question.ByKey
+		return !slices.Contains(question.Shards, l.Shard)
 	})
 }

@@ -265,7 +265,8 @@ func (x *Reply) GetInEra() uint64 {
 type LoadQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
-	ByKey         bool                   `protobuf:"varint,2,opt,name=by_key,json=byKey,proto3" json:"by_key,omitempty"`
+	AllKeys       bool                   `protobuf:"varint,2,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"` // with their samples
+	Keys          []*placementpb.ID      `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`                       // or else only these, and only their series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -307,11 +308,18 @@ func (x *LoadQuestion) GetShards() []uint32 {
 	return nil
 }
 
-func (x *LoadQuestion) GetByKey() bool {
+func (x *LoadQuestion) GetAllKeys() bool {
 	if x != nil {
-		return x.ByKey
+		return x.AllKeys
 	}
 	return false
+}
+
+func (x *LoadQuestion) GetKeys() []*placementpb.ID {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 type LoadAnswer struct {
@@ -518,10 +526,11 @@ const file_internal_cluster_table_table_proto_rawDesc = "" +
 	"\x05moved\x18\x04 \x01(\bR\x05moved\x12\x18\n" +
 	"\ahistory\x18\x05 \x01(\x04R\ahistory\x12\x10\n" +
 	"\x03era\x18\x06 \x01(\x06R\x03era\x12\x15\n" +
-	"\x06in_era\x18\a \x01(\x04R\x05inEra\"=\n" +
+	"\x06in_era\x18\a \x01(\x04R\x05inEra\"k\n" +
 	"\fLoadQuestion\x12\x16\n" +
-	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x15\n" +
-	"\x06by_key\x18\x02 \x01(\bR\x05byKey\"6\n" +
+	"\x06shards\x18\x01 \x03(\rR\x06shards\x12\x19\n" +
+	"\ball_keys\x18\x02 \x01(\bR\aallKeys\x12(\n" +
+	"\x04keys\x18\x03 \x03(\v2\x14.fanout.placement.IDR\x04keys\"6\n" +
 	"\n" +
 	"LoadAnswer\x12(\n" +
 	"\x05loads\x18\x01 \x03(\v2\x12.fanout.table.LoadR\x05loads\"\x89\x01\n" +
@@ -566,14 +575,15 @@ var file_internal_cluster_table_table_proto_depIdxs = []int32{
 	7, // 1: fanout.table.Need.id:type_name -> fanout.placement.ID
 	8, // 2: fanout.table.Need.row:type_name -> fanout.placement.Row
 	9, // 3: fanout.table.Reply.change:type_name -> fanout.placement.Change
-	5, // 4: fanout.table.LoadAnswer.loads:type_name -> fanout.table.Load
-	6, // 5: fanout.table.Load.keys:type_name -> fanout.table.KeyLoad
-	7, // 6: fanout.table.KeyLoad.id:type_name -> fanout.placement.ID
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 4: fanout.table.LoadQuestion.keys:type_name -> fanout.placement.ID
+	5, // 5: fanout.table.LoadAnswer.loads:type_name -> fanout.table.Load
+	6, // 6: fanout.table.Load.keys:type_name -> fanout.table.KeyLoad
+	7, // 7: fanout.table.KeyLoad.id:type_name -> fanout.placement.ID
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_table_table_proto_init() }

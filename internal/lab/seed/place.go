@@ -37,6 +37,7 @@ type newcomer struct {
 	key   placement.ID // zero if it has no job
 	hash  topology.Hash
 	shard int
+	begun bool
 }
 
 // A lot is the series of one target and one key.
@@ -77,60 +78,95 @@ func (p *placer) place(series []newcomer, weight float64, from, to int64) {
 	}
 	for _, key := range keys {
 		l := p.admit(series, key, weight, from)
-		p.count(l, 1)
 		idle := (to + p.settings.SeriesIdleAfter.Milliseconds()*3/2) / minute
 		p.ending[idle] = append(p.ending[idle], l)
 	}
 }
 
-// admit places those of the series that have one key, once the planner has made room for them all.
+// admit places those of the series that have one key. As in a request, those that fit begin, and the others wait for the planner.
 func (p *placer) admit(series []newcomer, key placement.ID, weight float64, now int64) lot {
 	if p.active[key] == nil {
 		p.active[key] = make([]float64, len(p.total))
 	}
-	counts := make([]int, len(p.total))
-	for {
-		row, known := p.table.Row(key)
-		window, all := row.Newest(), 0
-		clear(counts)
-		for i := range series {
-			if s := &series[i]; s.key == key {
-				s.shard = p.layout.Owner(window.Place(s.hash))
-				counts[s.shard]++
-				all++
-			}
+	var waiting []*newcomer
+	for i := range series {
+		if series[i].key == key {
+			waiting = append(waiting, &series[i])
 		}
-		need, l := placement.Need{ID: key, Waiting: int64(float64(all) * weight)}, lot{key: key, byShard: map[int]float64{}}
-		for shard, n := range counts {
-			if n == 0 {
-				continue
-			}
-			l.byShard[shard] = float64(n) * weight
-			owned, active := p.layout.Range(shard), p.active[key][shard]
-			if active+l.byShard[shard] > float64(row.QuotaIn(owned)) && int64(active) >= need.Active {
-				need.Row, need.Owned, need.Active = row, owned, int64(active)
-			}
-		}
-		if need.Row == nil && (known || key == placement.ID{}) {
-			return l
-		}
-		p.report(now)
-		p.table = p.planner.Decide(p.table, []placement.Need{need}, planner.Day(now))
 	}
+	l, counts := lot{key: key, byShard: map[int]float64{}}, make([]int, len(p.total))
+	for len(waiting) > 0 {
+		need := placement.Need{ID: key}
+		if row, known := p.table.Row(key); known || key == (placement.ID{}) {
+			clear(counts)
+			waiting, need = p.offer(waiting, row, p.active[key], counts, weight)
+			for shard, n := range counts {
+				if n > 0 {
+					l.byShard[shard] += float64(n) * weight
+					p.count(key, shard, float64(n)*weight)
+				}
+			}
+		}
+		if len(waiting) > 0 {
+			need.Waiting, need.Size = int64(float64(len(waiting))*weight), p.size(key)
+			p.report(now)
+			p.table = p.planner.Decide(p.table, []placement.Need{need}, planner.Day(now))
+		}
+	}
+	return l
 }
 
-func (p *placer) count(l lot, sign float64) {
-	for shard, series := range l.byShard {
-		p.active[l.key][shard] += sign * series
-		p.total[shard] += sign * series
+// offer counts by shard the series that a row's quota lets begin. It returns the others, and what the first one's shard says.
+func (p *placer) offer(series []*newcomer, row *placement.Row, active []float64, counts []int, weight float64) (left []*newcomer, need placement.Need) {
+	window, quotas := row.Newest(), make([]float64, len(counts))
+	for _, s := range series {
+		s.shard = p.layout.Owner(window.Place(s.hash))
+		if quotas[s.shard] == 0 {
+			quotas[s.shard] = float64(row.QuotaIn(p.layout.Range(s.shard)))
+		}
+		s.begun = active[s.shard]+float64(counts[s.shard])*weight < quotas[s.shard]
+		if s.begun {
+			counts[s.shard]++
+		} else {
+			left = append(left, s)
+		}
 	}
+	if left == nil {
+		return nil, need
+	}
+	shard, begun := left[0].shard, map[topology.Hash]bool{}
+	for _, s := range series {
+		begun[s.hash] = begun[s.hash] || s.begun
+	}
+	left = slices.DeleteFunc(left, func(s *newcomer) bool { // No quota holds kin back.
+		if begun[s.hash] {
+			counts[s.shard]++
+		}
+		return begun[s.hash]
+	})
+	return left, placement.Need{ID: row.ID, Row: row, Owned: p.layout.Range(shard), Active: int64(active[shard] + float64(counts[shard])*weight)}
+}
+
+func (p *placer) size(key placement.ID) int64 {
+	var series float64
+	for _, n := range p.active[key] {
+		series += n
+	}
+	return int64(math.Round(series))
+}
+
+func (p *placer) count(key placement.ID, shard int, series float64) {
+	p.active[key][shard] += series
+	p.total[shard] += series
 }
 
 // advance has series go idle, and the planner review the windows.
 func (p *placer) advance(now int64) {
 	for p.minute = cmp.Or(p.minute, now/minute); p.minute < now/minute; p.minute++ {
 		for _, l := range p.ending[p.minute] {
-			p.count(l, -1)
+			for shard, series := range l.byShard {
+				p.count(l.key, shard, -series)
+			}
 		}
 		delete(p.ending, p.minute)
 	}
@@ -139,11 +175,7 @@ func (p *placer) advance(now int64) {
 	}
 	sizes := map[placement.ID]planner.Size{}
 	for key := range p.active {
-		var series float64
-		for _, n := range p.active[key] {
-			series += n
-		}
-		sizes[key] = planner.Size{Series: int64(math.Round(series))}
+		sizes[key] = planner.Size{Series: p.size(key)}
 	}
 	p.table, p.reviewedAt = p.planner.Review(p.table, sizes, planner.Day(now)), now
 }

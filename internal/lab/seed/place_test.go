@@ -75,6 +75,13 @@ func TestEachShapeOfFleetIsEven(t *testing.T) {
 	}
 }
 
+// A shard that has one such lump seems far fuller than the job's others.
+func TestLumpsDoNotMakeASmallJobSeemLarge(t *testing.T) {
+	got := spreadOf(t, dataset.Spec{Size: "medium", Seed: 7, History: 3_600_000}, 0, 96)
+	require.LessOrEqual(t, got.fullest, 1.3)
+	require.LessOrEqual(t, got.job, 6)
+}
+
 func BenchmarkSpread(b *testing.B) {
 	for _, size := range []struct {
 		name   string

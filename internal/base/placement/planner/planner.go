@@ -148,8 +148,12 @@ func urgentFirst(needs []placement.Need) []placement.Need {
 // most returns how many series one key should have on a triple of mean width.
 func (p *Planner) most() float64 { return min(max(mean(p.seen)/spread, leastLevel), p.limit) }
 
-// full returns the load beyond which a triple of mean width should get no more windows.
-func (p *Planner) full() float64 { return mean(p.seen)*(1+over) + leastLevel/4 }
+// full returns the load beyond which a triple of mean width has no room for so many more series. It is never
+// below the mean, since no other triple would then do much better.
+func (p *Planner) full(adding float64) float64 {
+	usual := mean(p.seen)
+	return max(usual*(1+over)+leastLevel/4-adding, usual)
+}
 
 // open returns the first row of a key.
 func (p *Planner) open(need placement.Need, ringFirst bool, day int32) *placement.Row {
@@ -176,26 +180,24 @@ func (p *Planner) enlarge(row *placement.Row, need placement.Need, tableBytes in
 	if !p.narrow {
 		return with(row, nil, 0, 0)
 	}
-	// A level is the key's series on each triple of its window. The shard that has asked is likely to have the most.
+	// The level is what the key would have on a triple whose shards were all like the one that has asked. That one is likely to have
+	// the most, by far if many of the key's series are kin. So the level stands in for the key's size only if that is not known.
 	width, most, waiting := p.width(old), p.most(), float64(need.Waiting)
 	level := float64(row.Quota) / width
 	if part := old.PartIn(need.Owned); part > 0 {
 		level = max(level, float64(need.Active)/part/width)
 	}
+	size := cmp.Or(float64(need.Size), level*width) + waiting
 	w := wish{width: width, own: p.touched(old), near: p.near(row.ID)}
-	var more float64
+	more := min(size/width*(step-1), most/2)
 	switch {
 	case need.Full:
 		w.width, w.shunned, w.mustShun = width*growth*growth, union(p.shunned[row.ID], w.own), true
-		p.shunned[row.ID], more = w.shunned, most
-	case level+waiting/width > most:
-		w.width = max(width*growth-p.firstWidth(), (level*width+waiting)/most)
-		more = most / 2
-		if most == p.limit { // Its triples have all that they should.
-			w.shunned, more = w.own, most
-		}
-	default:
-		more = min(level*(step-1), most-level, most/2)
+		p.shunned[row.ID], more = w.shunned, most/2
+	case level+waiting/width > p.limit: // Its triples have all that they should.
+		w.width, w.shunned, more = max(width*growth-p.firstWidth(), size/most), w.own, most
+	case size/width > most:
+		w.width, more = max(width*growth-p.firstWidth(), size/most), most/2
 	}
 	more = max(more, 1.25*waiting/w.width, most/64)
 	w.adding = more
@@ -204,10 +206,10 @@ func (p *Planner) enlarge(row *placement.Row, need placement.Need, tableBytes in
 	case w.width == width && (row.Generations() >= settledAfter || tableBytes >= mostTableBytes):
 	case row.Generations() >= placement.MostGenerations-1 || tableBytes >= 2*mostTableBytes:
 		window = nil
-	case w.width > width || p.overfills(old, w.adding):
+	case w.width > width || p.overfills(old, more/4): // One that is a little fuller is not worth a generation.
 		window = p.choose(w)
 		if window.PartIn(need.Owned) == 0 { // The others may have far less, and must not take more than they have room for.
-			level = min(level, max(most-more, 0))
+			level = min(level, size/w.width)
 		}
 	}
 	p.spreadOver(p.seen, window, more*w.width)
@@ -270,9 +272,9 @@ func (p *Planner) near(id placement.ID) set {
 
 // overfills reports whether some triple of a window has no room for so many more series.
 func (p *Planner) overfills(w placement.Window, adding float64) bool {
-	full := p.full()
+	full := p.full(adding)
 	for triple := range p.parts(w) {
-		if p.level(p.seen, triple)+adding > full {
+		if p.level(p.seen, triple) > full {
 			return true
 		}
 	}
@@ -293,10 +295,10 @@ func (p *Planner) choose(w wish) placement.Window {
 	if w.width > float64(len(p.triples))/2 && !w.mustShun {
 		return nil
 	}
-	full := p.full()
+	full := p.full(w.adding)
 	rank := func(triple int) int {
 		switch {
-		case p.level(p.seen, triple)+w.adding > full:
+		case p.level(p.seen, triple) > full:
 		case w.own.Has(triple):
 			return 0
 		case w.near.Has(triple):

@@ -168,6 +168,7 @@ func (w *world) place(b *batch) {
 		switch need.ID, need.Waiting = id, int64(left); {
 		case left <= 1e-6:
 		case row.Narrow():
+			need.Size = int64(p.size)
 			w.decide(need)
 		default:
 			w.refused += left
