@@ -183,7 +183,7 @@ func TestAClientShowsWhatShardsKnowUntilAnotherEpoch(t *testing.T) {
 
 func TestAReviewHearsOfEachJobsSamplesAndGivesItAWindow(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startRouted(t, 1, placement.Windows)
+		c := startRouted(t, 1, 3, placement.Windows)
 		c.setMode(placement.Hash)
 		const series, fast, slow = 30, 5 * time.Second, 30 * time.Second
 		for passed := time.Duration(0); passed < 6*time.Minute; passed += fast {
