@@ -43,9 +43,6 @@ type JobWindows struct {
 
 func (s *server) placementStatus(c *call) error {
 	const patience = 2 * time.Second
-	if c.tenants.Several() {
-		return failure.New(failure.BadData, "windows are shown for one tenant at a time")
-	}
 	known, t := s.Query.Settings(), s.Topology()
 	if known.Version == 0 {
 		return failure.New(failure.Unavailable, "%s has not heard the cluster's settings from any store yet", s.Name)
@@ -67,19 +64,22 @@ func (s *server) placementStatus(c *call) error {
 	if err != nil {
 		warnings = append(warnings, "the windows may be out of date: "+err.Error())
 	}
-	key := placement.Key{Tenant: c.tenants.Stored(), Job: c.Form.Get("job"), Namespace: c.Form.Get(placement.NamespaceLabel)}
-	id := key.ID()
+	key := placement.Key{Job: c.Form.Get("job"), Namespace: c.Form.Get(placement.NamespaceLabel)}
+	id, tenants := key.ID(), map[uint64]bool{}
+	for one := range c.tenants.Each() {
+		tenant := placement.Key{Tenant: one.Stored()}.ID().Tenant
+		tenants[tenant], shown.Closed = true, shown.Closed || known.HasRows && rows.Closes(tenant)
+	}
 	var ofJob []*placement.Row
 	for row := range rows.All() {
-		if row.ID.Tenant != id.Tenant {
+		if !tenants[row.ID.Tenant] {
 			continue
 		}
 		shown.Keys++
-		if row.ID == id || row.ID.Job == id.Job && !c.Form.Has(placement.NamespaceLabel) {
+		if row.ID.Job == id.Job && (row.ID.Namespace == id.Namespace || !c.Form.Has(placement.NamespaceLabel)) {
 			ofJob = append(ofJob, row)
 		}
 	}
-	shown.Closed = known.HasRows && rows.Closes(id.Tenant)
 	if key.Job != "" {
 		shown.Job = jobWindows(t, ofJob)
 	}
