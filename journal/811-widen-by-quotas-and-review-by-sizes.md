@@ -35,7 +35,7 @@ Reviews narrow those windows: 12 days later the mix was 24.
 
 With real hashes, from `go test ./internal/lab/seed -run XXX -bench Spread -benchtime 1x`, aged, with two days of history:
 
-SPREAD
+
 
 **Write CPU** is even between triples, but not within one. `medium` arrived by remote write at 48 empty stores on 3 cores, once with each placement. In the second half minute:
 

@@ -27,7 +27,7 @@ const ReportPeriod, ReviewPeriod = 250 * time.Millisecond, time.Hour
 const (
 	firstWidth = 2.0  // triples
 	spread     = 6    // a key may take this part, one in so many, of a triple's mean load
-	leastLevel = 384  // and this many series of a triple, however empty the cluster is
+	leastLevel = 256  // and this many series of a triple, however empty the cluster is
 	step       = 2    // a quota that is filled rises by this factor
 	growth     = 3    // a window is widened by nearly this factor: to 4 triples, 10, 28 and 82
 	over       = 0.15 // a triple that would be this much fuller than the mean is swapped for another
