@@ -15,7 +15,7 @@ var sharingFlaws = map[string]struct {
 	"a census misses later writes":      {"TestSkippingShardsChangesNoByte", "query/root", edit{"query/cache/cache.go", "key, g); ok {\n		return", "key, g); ok || n.old != nil {\n		return"}},
 	"subtotals are rounded":             {"TestSubtotalsAreNotRounded", "query/root", edit{"promql/partial/terms.go", "if slices.ContainsFunc(low,", "if false && slices.ContainsFunc(low,"}},
 
-	"a summary lacks backfills":               {"TestASummaryCoversEverySample", "store/shard", edit{"store/shard/summary.go", "s.add(samples.PlacedOf(a.seriesKey()).Key, span)", "_ = span"}},
+	"a summary lacks backfills":               {"TestASummaryCoversEverySample", "store/shard", edit{"store/shard/summary.go", "s.add(samples.PlacementKeyOf(a.seriesKey()), span)", "_ = span"}},
 	"a review drops what came meanwhile":      {"TestASummaryCoversEverySample", "store/shard", edit{"store/shard/summary.go", "r.found.AddAll(&r.meanwhile)", "_ = r"}},
 	"a summary serves pins before a deletion": {"TestAPinHasOnlyASummaryThatCoversIt", "cluster/feed", edit{"cluster/summary/summary.go", "index < max(s.From, 1)", "index < 1"}},
 	"a summary serves later pins":             {"TestAPinHasOnlyASummaryThatCoversIt", "cluster/feed", edit{"cluster/feed/summaries.go", "h.Applied >= pin.Least &&", ""}},

@@ -99,7 +99,7 @@ func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds) (Find
 
 // NeedsDecider reports whether the search for a series would call the deciding shard. Others should not wait for that.
 func (r *Router) NeedsDecider(labels []byte, crowds Crowds) bool {
-	id, _, known := rowOf(r.rows.Table(), samples.PlacedOf(labels).Key)
+	id, _, known := rowOf(r.rows.Table(), samples.PlacementKeyOf(labels))
 	return !known || crowds[id] != nil
 }
 

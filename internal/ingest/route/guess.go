@@ -24,7 +24,7 @@ type knownID struct {
 }
 
 // TargetOf reads a series' labels.
-func TargetOf(labels []byte) Target { return targetOf(samples.PlacedOf(labels).Key, labels) }
+func TargetOf(labels []byte) Target { return targetOf(samples.PlacementKeyOf(labels), labels) }
 
 var jobName, namespaceName, instanceName = topology.HashName(model.JobLabel), topology.HashName(placement.NamespaceLabel), topology.HashName(model.InstanceLabel)
 
@@ -190,7 +190,7 @@ func (r *Router) recallID(job uint64, labels []byte) placement.ID {
 	if k := other.Load(); k != nil && k.job == job {
 		return k.id
 	}
-	id := samples.PlacedOf(labels).Key.ID()
+	id := samples.PlacementKeyOf(labels).ID()
 	if one.CompareAndSwap(nil, &knownID{job, id}); one.Load().job != job {
 		other.Store(&knownID{job, id})
 	}

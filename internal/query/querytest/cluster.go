@@ -123,7 +123,7 @@ func (c *Cluster) Load(batch []promql.Sample) {
 	for _, s := range batch {
 		shard := topology.ShardOf(s.Metric, len(c.Shards))
 		key := samples.AppendKey(nil, s.Metric)
-		if c.keys[shard].Add(samples.PlacedOf(key).Key, summary.Span{MinT: s.T, MaxT: s.T}) {
+		if c.keys[shard].Add(samples.PlacementKeyOf(key), summary.Span{MinT: s.T, MaxT: s.T}) {
 			c.summaries[shard] = nil
 		}
 		db := c.Shards[shard].Samples

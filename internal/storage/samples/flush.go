@@ -159,7 +159,7 @@ func countsAs(samples int64, series int) int {
 func (db *DB) claimShort(blocks []*block, h *head) []*block {
 	day, samples := floorTo(h.maxT.Load(), dayMillis), int64(h.samples)
 	end := sort.Search(len(blocks), func(i int) bool { return blocks[i].day > day })
-	if end == 0 || h.samples < db.extendSamples {
+	if end == 0 || h.samples < db.extendSamples || 2*h.recent.Len() > h.used { // In a burst, the block has few of the head's series.
 		return nil
 	}
 	last := blocks[end-1 : end]

@@ -21,19 +21,24 @@ type Placed struct {
 }
 
 // PlacedOf reads a series' key. The result shares the key's memory.
-func PlacedOf(key []byte) (p Placed) {
+func PlacedOf(key []byte) Placed {
+	return Placed{PlacementKeyOf(key), topology.HashOfPairs(KeyPairs(key))}
+}
+
+// PlacementKeyOf is PlacedOf without the hash, which takes most of its time.
+func PlacementKeyOf(key []byte) (k placement.Key) {
 	for name, value := range KeyPairs(key) {
-		p.Hash.Add(name, value)
 		switch name {
 		case tenant.StoredLabel:
-			p.Key.Tenant = value
+			k.Tenant = value
 		case jobLabel:
-			p.Key.Job = value
-		case placement.NamespaceLabel:
-			p.Key.Namespace = value
+			k.Job = value
+		case placement.NamespaceLabel: // the last of the three
+			k.Namespace = value
+			return k
 		}
 	}
-	return p
+	return k
 }
 
 // PlacementKeys returns a function, for one goroutine, that gives a series' key. It shares the view's memory.

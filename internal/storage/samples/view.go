@@ -271,6 +271,11 @@ func (v *View) AppendFound(dst []uint64, digests []*Digest) []uint64 {
 	return finder.AppendFound(dst, digests, v.spans.alive)
 }
 
+// LookupMissed is Lookup for a digest that AppendFound has not found.
+func (v *View) LookupMissed(d *Digest) (ID, bool) {
+	return index.LookupMissed(v.segments, d, v.spans.alive)
+}
+
 // Prefetch changes nothing, but makes the coming Lookups of a few hundred series cheaper.
 func (v *View) Prefetch(digests []*Digest) { v.prefetchDigests(digests, 0) }
 

@@ -247,7 +247,7 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 				id, known := samples.ID(found[0]-1), found[0] != 0
 				found = found[1:]
 				if !known && r.Labels != nil { // Without labels, a wrong miss only has them sent.
-					id, known = view.Lookup(r.Digest)
+					id, known = view.LookupMissed(r.Digest)
 				}
 				if known && id < h.ids.next { // or the entry would not vouch for it
 					r.Labels, r.ID = nil, uint64(id)+1

@@ -97,7 +97,7 @@ func (m *Machine) openSpan() summary.Span {
 // summarizeActive is called before the current record's series becomes active.
 func (a *entryWriter) summarizeActive() {
 	if a.summarizer.listens() {
-		a.summarizer.add(samples.PlacedOf(a.currentKey()).Key, a.openSpan())
+		a.summarizer.add(samples.PlacementKeyOf(a.currentKey()), a.openSpan())
 	}
 }
 
@@ -107,7 +107,7 @@ func (a *entryWriter) summarizeBackfill(t int64) {
 	if last := &s.backfilled; !s.listens() || last.ok && last.id == a.id && last.span.Has(span) {
 		return
 	}
-	s.add(samples.PlacedOf(a.seriesKey()).Key, span)
+	s.add(samples.PlacementKeyOf(a.seriesKey()), span)
 	s.backfilled.id, s.backfilled.span, s.backfilled.ok = a.id, span.Rounded(), true
 }
 
@@ -136,7 +136,7 @@ func (m *Machine) beginReview() {
 		defer r.ended.Store(true)
 		found := new(summary.Builder)
 		for item := range m.exemplars.All() { // which can outlast their series
-			found.Add(samples.PlacedOf(item.Series).Key, summary.Span{MinT: math.MaxInt64, MaxT: math.MinInt64})
+			found.Add(samples.PlacementKeyOf(item.Series), summary.Span{MinT: math.MaxInt64, MaxT: math.MinInt64})
 		}
 		const seriesAtOnce = 1 << 15 // A view holds memory that writes may need.
 		ids := make([]samples.ID, 0, min(seriesAtOnce, m.db.Stats().Series+1))

@@ -47,6 +47,11 @@ func Lookup(files []*SegmentFile, recent []*Recent, d *Digest, alive func(ID) bo
 	if id, ok := finder.search(d, alive); ok {
 		return id, true
 	}
+	return LookupMissed(files, d, alive)
+}
+
+// LookupMissed is Lookup for a digest that a Finder has just failed to find.
+func LookupMissed(files []*SegmentFile, d *Digest, alive func(ID) bool) (ID, bool) {
 	for _, f := range files {
 		if id, ok := f.lookup(d); ok && alive(id) {
 			return id, true

@@ -51,6 +51,13 @@ func ValidKey(key []byte) bool {
 
 // cutPair splits the first pair off a key. A malformed pair has an empty value.
 func cutPair(key string) (name, value, rest string) {
+	if key != "" && key[0] < 0x80 { // Nearly always, both lengths take one byte.
+		if middle := 1 + int(key[0]); middle < len(key) && key[middle] < 0x80 {
+			if end := middle + 1 + int(key[middle]); end <= len(key) {
+				return key[1:middle], key[middle+1 : end], key[end:]
+			}
+		}
+	}
 	name, rest = cutString(key)
 	value, rest = cutString(rest)
 	return name, value, rest
