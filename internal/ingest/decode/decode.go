@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 )
@@ -60,6 +61,7 @@ type Decoder struct {
 	series  Series
 
 	exemplarLabels exemplarLabels
+	histograms     write.HistogramParser
 	encoded        remotewrite.Request // see addSample
 }
 

@@ -314,7 +314,7 @@ func (d *Decoder) samples(series []byte, histogramTag uint64) error {
 			if err := d.out.Spell(len(f.Bytes())); err != nil {
 				return err
 			}
-			if record.T, err = checkHistogram(f.Bytes()); err != nil {
+			if record.T, err = d.checkHistogram(f.Bytes()); err != nil {
 				d.refuseHistogram(record.T, err)
 				continue
 			}
@@ -358,11 +358,11 @@ func parseSample(sample []byte) (t int64, v float64, err error) {
 	return t, v, f.err()
 }
 
-func checkHistogram(encoded []byte) (t int64, err error) {
+func (d *Decoder) checkHistogram(encoded []byte) (t int64, err error) {
 	if len(encoded) > MaxHistogramBytes {
 		return 0, fmt.Errorf("it takes %d bytes, and the limit is %d: lower its resolution", len(encoded), MaxHistogramBytes)
 	}
-	h, t, err := write.ParseHistogram(encoded)
+	h, t, err := d.histograms.Parse(encoded)
 	if err != nil {
 		return t, err
 	}

@@ -48,10 +48,11 @@ type entryWriter struct {
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric
 
-	barred    []pairs.Source      // the senders whose pulses are refused
-	refused   map[samples.ID]bool // see noteRefused
-	electing  elections.Entry
-	sampleSum uint64 // see hashSample
+	barred     []pairs.Source      // the senders whose pulses are refused
+	refused    map[samples.ID]bool // see noteRefused
+	histograms write.HistogramParser
+	electing   elections.Entry
+	sampleSum  uint64 // see hashSample
 
 	outcome
 }
@@ -336,7 +337,7 @@ func (a *entryWriter) append(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Append(a.id, r.T, r.F)
 	}
-	h, _, err := write.ParseHistogram(r.Histogram)
+	h, _, err := a.histograms.Parse(r.Histogram)
 	if err != nil {
 		return 0, err
 	}
@@ -347,7 +348,7 @@ func (a *entryWriter) check(r *write.Record) (samples.Outcome, error) {
 	if r.Histogram == nil {
 		return a.db.Check(a.id, r.T, r.F)
 	}
-	h, _, err := write.ParseHistogram(r.Histogram)
+	h, _, err := a.histograms.Parse(r.Histogram)
 	if err != nil {
 		return 0, err
 	}

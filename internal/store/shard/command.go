@@ -14,8 +14,9 @@ import (
 type entryKind uint8
 
 const (
-	kindSamples entryKind = 0 // records to store; a tick has none. See admit.go
-	kindRulings entryKind = 2 // an ha.Request. See rulings.go
+	kindSamples       entryKind = 0  // records to store; a tick has none. See admit.go
+	kindPackedSamples entryKind = 30 // the same, compressed. See packed.go
+	kindRulings       entryKind = 2  // an ha.Request. See rulings.go
 
 	kindSplitComing entryKind = 3  // a shardpb.SplitComing. See split.go
 	kindRuleGroup   entryKind = 8  // a rulestore.Edit. See rulegroups.go

@@ -69,6 +69,10 @@ func decodeHeader(d *wire.Decoder) header {
 		k = entryKind(d.Byte())
 		d.Message(p)
 	}
+	if k == kindPackedSamples {
+		unpack(d)
+		k = kindSamples
+	}
 	if commands[k] == nil {
 		d.Fail(fmt.Errorf("it is of kind %d, which this build does not know: run the build that wrote it, or a later one", k))
 	}

@@ -159,6 +159,9 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if entry != nil && origin.Placement != nil {
 		entry, granted, err = r.machine.screen(entry, false)
 	}
+	if 2*len(entry) > len(batch) { // so it is not mostly ids
+		entry = pack(entry)
+	}
 	prepared()
 	if isCorrupt(err) || err == errReplaced {
 		return write.Receipt{}, failure.New(failure.Unavailable, "shard %d: %w", r.ID, err)
@@ -214,6 +217,7 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 	h.encode(&out.Encoder)
 	reader, number := write.NewRecordReader(batch), 0
 	defer reader.Release()
+	var histograms write.HistogramParser
 	room := make([]uint64, 0, write.RecordsAtOnce)
 	for {
 		if digests := reader.PeekPlain(); len(digests) > 0 {
@@ -240,7 +244,7 @@ func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unkn
 		found := view.AppendFound(room, appendDigests(make([]*samples.Digest, 0, write.RecordsAtOnce), records))
 		for i := range records {
 			r := &records[i]
-			if err := checkRecord(r, number); err != nil {
+			if err := checkRecord(r, number, &histograms); err != nil {
 				return nil, nil, err
 			}
 			if r.Digest != nil {
@@ -281,14 +285,14 @@ func appendDigests(digests []*samples.Digest, records []write.Record) []*samples
 	return digests
 }
 
-func checkRecord(r *write.Record, number int) (err error) {
+func checkRecord(r *write.Record, number int, histograms *write.HistogramParser) (err error) {
 	switch {
 	case r.ID != 0 || number == 0 && r.Digest == nil:
 		return errors.New("a record has neither labels nor a digest")
 	case r.Labels != nil && !samples.ValidKey(r.Labels):
 		return samples.ErrBadKey
 	case r.Histogram != nil:
-		_, _, err = write.ParseHistogram(r.Histogram)
+		_, _, err = histograms.Parse(r.Histogram)
 	}
 	return err
 }
