@@ -12,10 +12,10 @@ import (
 )
 
 func TestAPackedEntryIsAppliedAsItWas(t *testing.T) {
-	l, twin := newLeader(t, testLimits), newLeader(t, testLimits)
+	l, twin := newestLeader(t), newestLeader(t)
 	var records []write.Record
 	for i := range 500 {
-		records = append(records, float(fmt.Sprint("a_long_name_that_many_series_share_", i), epoch, float64(i)))
+		records = append(records, float(fmt.Sprint("a_long_name_that_many_series_share_", i), l.now, float64(i)))
 	}
 	entry := l.entry(false, records...)
 	packed := pack(entry)

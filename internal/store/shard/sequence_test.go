@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
 
@@ -16,7 +17,7 @@ func TestSequencesAreAppliedAsTheirRecordsWouldBe(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			limits := testLimits
-			limits.MaxSeries = 20
+			limits.MaxSeries, limits.ClusterVersion = 20, version.Newest // Before version 4, a leader unpacks sequences.
 			random, l, twin := rand.New(rand.NewPCG(seed, 1)), newLeader(t, limits), found(t, limits)
 			for range 120 {
 				l.wait(second * random.Int64N(4))
@@ -72,7 +73,7 @@ func someHistory(random *rand.Rand, now int64) []byte {
 }
 
 func TestALeaderTakesNoSequenceThatIsDamagedOrHasNoSeries(t *testing.T) {
-	l, random := newLeader(t, testLimits), rand.New(rand.NewPCG(2, 3))
+	l, random := newestLeader(t), rand.New(rand.NewPCG(2, 3))
 	var batch write.RecordWriter
 	batch.WriteSequence([]int64{l.now - 2, l.now - 1}, []float64{1, 2})
 	_, _, err := l.prepare(batch.B, write.Origin{Backfill: true, After: l.now})
