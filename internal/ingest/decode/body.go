@@ -21,6 +21,9 @@ const firstBytes = 64 << 10
 // Snappy's best is 64 bytes from 3, so a body that claims more is lying.
 const maxExpansion = 22
 
+// snappySlack is how far decompress may read past a body, and write past a message, if their arrays have that room.
+const snappySlack = 64
+
 // MemoryPatience is how long a request waits for each piece of the memory that it takes to read its
 // message. Until that is read, nobody can tell whether the request should be sent again.
 const MemoryPatience = 2 * time.Second
@@ -70,7 +73,7 @@ func ReadMessage(body io.Reader, account *budget.Account, use func(message []byt
 	if size <= MaxPooledBytes {
 		defer messages.Put(message)
 	}
-	if *message, err = snappy.Decode(slices.Grow((*message)[:0], size)[:size], compressed); err != nil {
+	if *message = slices.Grow((*message)[:0], size+snappySlack)[:size]; decompress(*message, compressed) != nil {
 		return errSnappy
 	}
 	return use(*message)
