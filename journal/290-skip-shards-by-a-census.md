@@ -60,3 +60,5 @@ With six query nodes, each sent 80 rules a second in batches 15 ms apart, so a m
 ## Wrong guess
 
 We took an empty call for nearly free. By the first table it costs about half as much as the others.
+
+Since [840](840-skip-shards-by-their-summaries.md), summaries skip shards by tenant, job and namespace for every read. A census is used only where those leave over half of the shards.

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -142,6 +143,7 @@ func (m *Machine) beginReview() {
 		ids := make([]samples.ID, 0, min(seriesAtOnce, m.db.Stats().Series+1))
 		for from := samples.ID(0); !r.abandoned.Load(); from = ids[len(ids)-1] + 1 {
 			var err error
+			began := time.Now()
 			if ids, err = reviewSome(m.db, found, ids[:0], from, active, open); err != nil {
 				return // The replica will be repaired, and then loaded again.
 			}
@@ -149,6 +151,7 @@ func (m *Machine) beginReview() {
 				r.found = found
 				return
 			}
+			time.Sleep(3 * time.Since(began)) // All replicas of the shard are at it, so each takes only a quarter of a core.
 		}
 	}()
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/summary"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // isAsked reports whether a read of a job at some time goes to the shard.
@@ -115,4 +116,21 @@ func TestASummaryChangesOnlyAsJobsComeAndGo(t *testing.T) {
 		require.False(t, l.isAsked("deleted", began))
 		require.Zero(t, l.summarizer.shown.Load().VersionAt(before), "a pin from before the deletion has the job")
 	})
+}
+
+func BenchmarkReview(b *testing.B) {
+	const series = 1 << 15
+	l := newLeader(b, testLimits)
+	var records []write.Record
+	for i := range series {
+		records = append(records, ofJob(fmt.Sprint("j", i%30), i, l.now))
+	}
+	l.write(records...)
+	checkpoint(b, l.Machine)
+	ids, active := make([]samples.ID, 0, series), l.db.Active()
+	for b.Loop() {
+		_, err := reviewSome(l.db, new(summary.Builder), ids, 0, active, l.openSpan())
+		require.NoError(b, err)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*series), "ns/series")
 }
