@@ -214,18 +214,14 @@ func (h hints) forTarget(row *placement.Row, t Target) (_ hint, found bool) {
 
 // learn takes in where some series of one target are to be written.
 //
-// A target gets its hint only once the shards have nearly all of its series. While many are new, each request must ask anyway,
-// and a guess would only add a round. And a target that is scraped once takes no room.
+// A target gets its hint only from series that a shard has. While all are new, each request must ask anyway, and a target that
+// is scraped once takes no room.
 func (h hints) learn(row *placement.Row, series []*Series) {
 	target := series[0].target
 	own, seen := h.forTarget(row, target)
 	if !seen {
 		var votes [placement.MostGenerations]int
-		absent := 0
 		for _, s := range series {
-			if s.Absent {
-				absent++
-			}
 			for generation, w := range row.Windows[:min(len(row.Windows), len(votes))] {
 				if s.found && s.Permit.To.Hashes.Has(w.Place(s.hash)) {
 					if votes[generation]++; votes[generation] >= votes[own] {
@@ -234,7 +230,7 @@ func (h hints) learn(row *placement.Row, series []*Series) {
 				}
 			}
 		}
-		if votes[own] == 0 || absent > len(series)/8 {
+		if votes[own] == 0 {
 			return
 		}
 	}
