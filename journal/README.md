@@ -13,6 +13,8 @@ Add a line here for each new entry; a test checks that.
 | [810](810-let-shard-0-plan-and-log-only-rows.md) | Let shard 0's leader plan the windows, and log only rows |
 | [811](811-widen-by-quotas-and-review-by-sizes.md) | Widen by quotas, and review by sizes |
 | [812](812-keep-the-meaning-of-limits-with-windows.md) | Keep the meaning of limits on series with windows |
+| [830](830-search-the-protocol-of-placement-first.md) | Search the protocol of placement before building it |
+| [831](831-guess-by-target-and-park-what-is-lost.md) | Guess a series' generation by its target, and park what is lost |
 | [004](004-the-baseline.md) | Measure everything against a whole, slow first version |
 | [051](051-measure-every-shape-on-the-same-data.md) | Measure every shape of query, with all subjects holding the same untidy data |
 | [052](052-lay-packages-out-by-role.md) | Lay the packages out by role, and return what a cached value rests on |
