@@ -55,6 +55,9 @@ New series cost about twice as much, since their requests take more rounds, and 
 A new target gets its hint as soon as one kin is found, and its other new series then take an extra round. Withholding the hint while over an eighth were new ("Give a target no hint while many of its series are new", undone by the next commit)
 cut a deploy's batches from 2,400–2,500 to 1,400–1,700. But the next scrape then located 13,000 to 22,000 series, where it had 100 to 4,700, and an arrival got no cheaper.
 
+At first a search waited for all candidates. In an upgraded cluster every shard is one, so a cold node could write no known series while any shard was down. It now goes on once a shard has kin.
+That came after the runs above.
+
 ## Wrong guesses
 
 - We expected a look-up to cost a few ns. In a table of 256 MB it cost about 200, until many were started together.

@@ -315,7 +315,7 @@ func (r *Router) findMore(ctx context.Context, req *request, s *search, crowds r
 	for n := range series {
 		series[n].Labels = req.at(req.series[rest[n]].key)
 	}
-	findings, err := r.routes.Find(ctx, series, crowds)
+	findings, err := r.routes.Find(ctx, series, crowds, req.backfill)
 	if err != nil {
 		return err
 	}

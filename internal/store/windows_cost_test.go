@@ -95,9 +95,12 @@ func TestAJobThatOutgrowsItsWindowIsRefusedNothing(t *testing.T) {
 	})
 }
 
+// Rows begin with the whole ring here, so shard 0 is an older candidate too.
 func TestKnownSeriesDoNotWaitForShardZero(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startRouted(t, 0, 6, placement.Windows)
+		c := startRouted(t, 0, 6, placement.Hash)
+		c.setMode(placement.Windows)
+		time.Sleep(5 * time.Second)
 		deciders := c.Layout.Shards[settings.DecidingShard]
 		var known []routedSample
 		for i := 0; known == nil; i++ { // until a job is on the other triple

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -39,8 +40,9 @@ type sought struct {
 	insists bool
 
 	// These are of one attempt.
-	id  placement.ID
-	row *placement.Row
+	absent int // the series that are asked about, and not yet found
+	id     placement.ID
+	row    *placement.Row
 }
 
 func byKey(series []Series) (keys []*sought) {
@@ -75,7 +77,8 @@ type Findings struct {
 
 // Find gives each series a place and a permit. It opens their keys, has room made for those that a shard has turned
 // back, and asks the candidates. Only for the first two does it call the deciding shard: see NeedsDecider.
-func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds) (Findings, error) {
+// If thorough is set, it hears every candidate, and so of all their deletions.
+func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds, thorough bool) (Findings, error) {
 	all := Findings{Deletions: map[int]Deletion{}}
 	keys := byKey(series)
 	if err := r.widen(ctx, keys, crowds); err != nil {
@@ -87,7 +90,7 @@ func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds) (Find
 		}
 		table, layout := r.rows.Table(), r.leaders.Splits.Layout()
 		var err error
-		if keys, err = r.locate(ctx, table, layout, keys, &all); err != nil {
+		if keys, err = r.locate(ctx, table, layout, keys, thorough, &all); err != nil {
 			return all, err
 		}
 		if len(keys) > 0 && table == r.rows.Table() && layout == r.leaders.Splits.Layout() && !sleep.For(ctx, leader.RetryPause) {
@@ -190,7 +193,7 @@ func (r *Router) askPatiently(ctx context.Context, needs []placement.Need) (answ
 }
 
 // locate makes one attempt, by one table and one layout, and returns the keys that need another.
-func (r *Router) locate(ctx context.Context, table *placement.Table, layout *topology.Layout, keys []*sought, all *Findings) (again []*sought, _ error) {
+func (r *Router) locate(ctx context.Context, table *placement.Table, layout *topology.Layout, keys []*sought, thorough bool, all *Findings) (again []*sought, _ error) {
 	questions, failed := map[int]*question{}, map[*sought]bool{}
 	for _, k := range keys {
 		var known bool
@@ -199,15 +202,24 @@ func (r *Router) locate(ctx context.Context, table *placement.Table, layout *top
 			k.addTo(questions, table.Epoch, layout)
 		}
 	}
+	ctx, withdraw := context.WithCancel(ctx)
+	defer withdraw()
+	done := make(chan *question, len(questions))
 	for _, q := range questions {
+		q.done = done
 		r.inquiryOf(q.to.Shard).submit(ctx, q)
 	}
-	for _, q := range questions {
+	// A shard that has kin settles the matter, so series that exist wait for no other candidate.
+	isOpen := func(k *sought) bool { return k.absent > 0 && !failed[k] }
+	for len(questions) > 0 && (thorough || slices.ContainsFunc(keys, isOpen)) {
+		var q *question
 		select {
-		case <-q.done:
+		case q = <-done:
 		case <-ctx.Done():
-			return nil, fmt.Errorf("shard %d did not say which series it has: %w", q.to.Shard, cmp.Or(r.inquiryOf(q.to.Shard).lastProblem(), ctx.Err()))
+			shard := slices.Min(slices.Collect(maps.Keys(questions)))
+			return nil, fmt.Errorf("shard %d did not say which series it has: %w", shard, cmp.Or(r.inquiryOf(shard).lastProblem(), ctx.Err()))
 		}
+		delete(questions, q.to.Shard)
 		if q.deletion.At != 0 {
 			all.Deletions[q.to.Shard] = q.deletion
 		}
@@ -231,16 +243,20 @@ func (k *sought) addTo(questions map[int]*question, epoch uint64, layout *topolo
 	slices.SortFunc(k.series, func(a, b *Series) int {
 		return cmp.Or(cmp.Compare(a.target.Hash, b.target.Hash), cmp.Compare(a.hash, b.hash))
 	})
+	k.absent = 0
 	for i, s := range k.series {
 		place, sole := solePlace(k.row, s.hash, layout)
 		s.Place, s.generation, s.found, s.Absent = place, k.row.Generations()-1, false, !sole
+		if !sole {
+			k.absent++
+		}
 		if sole || i > 0 && k.series[i-1].hash == s.hash {
 			continue
 		}
 		for _, w := range k.row.Windows {
 			shard := layout.Owner(w.Place(s.hash))
 			if questions[shard] == nil {
-				questions[shard] = &question{to: leader.OwnerIn(layout, shard), epoch: epoch, done: make(chan struct{})}
+				questions[shard] = &question{to: leader.OwnerIn(layout, shard), epoch: epoch}
 			}
 			questions[shard].add(k, int32(i), s.hash)
 		}
@@ -257,6 +273,9 @@ func (k *sought) takeAnswer(about *aboutKey, from leader.Owner) {
 		generation := slices.IndexFunc(k.row.Windows, func(w placement.Window) bool { return from.Hashes.Has(w.Place(hash)) })
 		for i := int(about.series[n]); i < len(k.series) && k.series[i].hash == hash; i++ {
 			s := k.series[i]
+			if s.Absent {
+				k.absent--
+			}
 			s.Place, s.generation, s.found, s.Absent = k.row.Windows[generation].Place(hash), generation, true, false
 		}
 	}

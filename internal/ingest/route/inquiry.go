@@ -26,7 +26,7 @@ const (
 	callTimeout = 4 * time.Second
 )
 
-// A question asks one shard about some of one request's series. It is its inquiry's until done is closed, even if nobody waits.
+// A question asks one shard about some of one request's series. It is its inquiry's until it is sent to done, even if nobody waits.
 type question struct {
 	to     leader.Owner
 	epoch  uint64
@@ -34,7 +34,7 @@ type question struct {
 	hashes int
 	asker  context.Context
 
-	done     chan struct{}
+	done     chan<- *question // has room
 	deletion Deletion
 }
 
@@ -153,7 +153,7 @@ func (r *Router) ask(questions []*question) error {
 	deletion := Deletion{answer.DeletedAt, answer.Stamp, monotonic.Now()}
 	for _, q := range questions {
 		q.deletion = deletion
-		close(q.done)
+		q.done <- q
 	}
 	return nil
 }

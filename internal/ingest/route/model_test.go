@@ -39,6 +39,7 @@ func TestTheModelKeepsKinTogether(t *testing.T) {
 	stored := 0
 	for seed := range *modelSeeds {
 		m := newModel(seed, "")
+		m.hasty = seed%2 == 1
 		require.NoError(t, m.run(), "seed %d", seed)
 		stored += m.births
 	}
@@ -143,6 +144,7 @@ type modelWrite struct {
 type protocol struct {
 	*rand.Rand
 	without rule
+	hasty   bool // nodes go on once one candidate has kin
 	table   modelTable
 	epoch   int
 	shards  []*modelShard
@@ -338,7 +340,9 @@ func (m *protocol) write() {
 					return
 				}
 				if s.hasKin(w.modelKin) {
-					w.place, w.to = place, to
+					if w.place, w.to = place, to; m.hasty {
+						clear(awaited)
+					}
 				}
 				if delete(awaited, to); len(awaited) == 0 {
 					n.ready = append(n.ready, w)
