@@ -30,8 +30,8 @@ Two flags in the settings carry the safety, and not the mode, whose default may 
 
 The seeder replays each target's arrival and end through the same planner, with real hashes. Every machine does so for all shards, and builds only its own.
 
-**Measured.** 302 new jobs were first written at once, by 8 senders through 2 query nodes, to 96 stores that shared 3 cores. A request took a median of 72 ms and at most 515, against 40 and 112 in the next scrape.
-The slowest of all took 1.04 s, while a target grew from 200 series to 20,000 and its window was widened three times.
+**Measured.** 302 new jobs were first written at once, by 8 senders through 2 query nodes, to 96 stores that shared 3 cores. In four runs, a request took a median of 47 to 79 ms and at most 515, against 40 and 170 in the next scrape.
+The slowest of each run took 0.44 to 1.04 s. Those over half a second came while a target grew from 200 series to 20,000, and its window was widened two or three times.
 
 **Cost.** Rows are never removed, since shards keep them as fences. A tenant that makes up 25,000 jobs or namespaces therefore gets the plain hash for all later ones. Removing a row would need every shard's word that it has no series of the key.
 
