@@ -43,6 +43,8 @@ With real hashes, from `go test ./internal/lab/seed -run XXX -bench Spread -benc
 | `standin` on 300 | 1.15; 2; 12 | 1.12; 2; 10 | 1.11; 2; 9 |
 | `full` on 402 | 1.13; 2; 8 | 1.12; 2; 12 | 1.11; 2; 8 |
 
+On 96 real stores, "few" came by remote write while one job grew a hundredfold and one target to 20,000 series. The fullest had 1.25 at the worst scrape, and 1.19 at the end.
+
 **Write CPU** is even between triples, but not within one. `medium` arrived by remote write at 48 empty stores on 3 cores, once with each placement, under the policy of `69f79b24`. In the second half minute:
 
 | Fullest over the mean | `hash` | Windows |
