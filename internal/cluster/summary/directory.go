@@ -50,7 +50,7 @@ func (d *Directory) Versions() (versions []uint64) {
 	return versions
 }
 
-// finderBytes holds the selectors of about 3,000 jobs on 1,200 shards.
+// finderBytes holds the selectors of about 2,400 jobs on 1,200 shards.
 const finderBytes = 16 << 20
 
 // A Finder remembers which shards each selector has matched, and looks again only at the summaries that
@@ -113,7 +113,7 @@ func (f *Finder) find(d *Directory, tenants tenant.Scope, matchers []*labels.Mat
 			found.hits = append(found.hits, hit{shard, span})
 		}
 	}
-	const findingBytes, hitBytes, serialBytes = 200, 24, 4
+	const findingBytes, hitBytes, serialBytes = 2000, 24, 4 // The first is far too many, so that a small cluster's nodes keep little.
 	f.found.Put(name, found, int64(findingBytes+len(name)+hitBytes*cap(found.hits)+serialBytes*len(found.serials)))
 	return found
 }
