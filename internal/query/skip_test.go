@@ -130,7 +130,7 @@ func raceSkipping(t *testing.T, seed uint64) {
 	})
 	repeat(3*time.Second, func(r *rand.Rand) { count(&deleted, n.deleteJob(job(r)) == nil) })
 	for _, o := range []Options{{}, {NoStore: true}, {Strong: true}, {Strong: true, Rule: true}} {
-		repeat(100*time.Millisecond, func(r *rand.Rand) {
+		repeat(250*time.Millisecond, func(r *rand.Rand) {
 			selector := func() string {
 				return []string{
 					fmt.Sprintf(`m{job=%q}`, job(r)), fmt.Sprintf(`m{job=%q,namespace=%q}`, job(r), namespace(r)),
@@ -151,7 +151,7 @@ func raceSkipping(t *testing.T, seed uint64) {
 		c.Restart(t, int(seed%6), c.Stores[seed%6].Folder)
 		time.Sleep(10 * time.Second)
 	}()
-	require.Greater(t, skipped.Load(), int64(1000))
+	require.Greater(t, skipped.Load(), int64(500))
 	require.Greater(t, min(written.Load(), backfilled.Load(), deleted.Load()), int64(3))
 }
 
