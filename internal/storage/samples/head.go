@@ -55,6 +55,7 @@ type head struct {
 	spills map[ID]*spill
 
 	// The rest is the writer's.
+	sequencesSince     time.Time // see holdsHistory
 	crowdedAt          time.Time
 	began              time.Time
 	limit              func() int64 // Options.HeadBytes; may be nil
@@ -169,7 +170,7 @@ func (h *head) flooded(limit int64) bool {
 func (h *head) due(series int) bool {
 	return h.slotsFilled() ||
 		h.spillBytes >= max(minCutSpillBytes, 2*h.used*usualSeriesBytes) ||
-		h.crowded(series)
+		h.crowded(series) || h.holdsHistory()
 }
 
 // crowded reports whether the head has too many new series.

@@ -3,6 +3,7 @@ package samples
 import (
 	"math"
 	"runtime/debug"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
@@ -111,6 +112,17 @@ func (sp *spill) readSequences(r *Reader) error {
 		r.noteRun(start)
 	}
 	return nil
+}
+
+// holdsHistory reports whether the head has had many samples in sequences for a while. They are read faster from blocks and their cells.
+func (h *head) holdsHistory() bool {
+	if h.inSequences < minCutSamples {
+		return false
+	}
+	if h.sequencesSince.IsZero() {
+		h.sequencesSince = time.Now()
+	}
+	return time.Since(h.sequencesSince) >= burstWait/2 // so that the flushes of an import count as one burst
 }
 
 // isImport reports whether most of the head's samples have come in sequences.

@@ -4,9 +4,11 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
@@ -48,4 +50,21 @@ func TestASequenceIsStoredWholeOnlyWhereTheSeriesHasNothing(t *testing.T) {
 		checkPin(t, db, log, max(1, index-min(index, random.Uint64N(10))), from, from+random.Int64N(50_000))
 	}
 	require.Greater(t, stored, 1500)
+}
+
+func TestAHeadWithHistoryIsCutSoonButNotAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		db := openTest(t, t.TempDir(), Options{})
+		id, _ := put(t, db, 0, 0, false)
+		times := make([]int64, minCutSamples)
+		for i := range times {
+			times[i] = int64(1 + i)
+		}
+		stored, err := db.AppendSequence(id, chunk.Chunk{MinT: 1, MaxT: minCutSamples, Data: chunk.Encode(nil, times, make([]float64, len(times)))}, len(times))
+		require.NoError(t, err)
+		require.True(t, stored)
+		require.False(t, db.Due())
+		time.Sleep(burstWait)
+		require.True(t, db.Due())
+	})
 }
