@@ -59,7 +59,7 @@ func TestRowsAreAppliedAsTheirRecordsWouldBe(t *testing.T) {
 // Each sample here is the newest of an active series, which is all that AppendRow asks.
 func TestRowsAreLeftToAdmitInItsRareCases(t *testing.T) {
 	t.Run("behind a tombstone", func(t *testing.T) {
-		l := newLeader(t, testLimits)
+		l := newestLeader(t)
 		require.Empty(t, l.write(float("a", epoch, 1)))
 		l.wait(second)
 		l.delete("a")
@@ -76,6 +76,14 @@ func TestRowsAreLeftToAdmitInItsRareCases(t *testing.T) {
 		require.NotEmpty(t, l.write(float("b", epoch, 1)))
 		l.change(func(s *settings.Settings) { s.MaxSeries = 100 })
 		require.True(t, l.commit(delayed).receipt.Again)
+	})
+	t.Run("but for being idle", func(t *testing.T) {
+		l := newLeader(t, testLimits)
+		require.Empty(t, l.write(float("a", l.now, 1)))
+		l.wait(2*minute + second)
+		require.Zero(t, l.db.Stats().ActiveSeries)
+		require.Empty(t, l.write(float("a", l.now, 1)))
+		require.Equal(t, 1, l.db.Stats().ActiveSeries)
 	})
 	t.Run("a backfill of history", func(t *testing.T) {
 		limits := testLimits
