@@ -74,13 +74,13 @@ func countBelow(slots []int32, limit, guess int) int {
 	return n
 }
 
-func (w *wanted) pickLoose(loose []looseSample) {
-	at := 0
-	for i := w.to; i < len(w.slots); i++ {
-		for slot := int(w.slots[i]) + w.shift; loose[at].slot < slot; {
-			at++
+// pickLoose serves the slots that no run has. A hole gets the value of the next sample.
+func (w *wanted) pickLoose(loose []loosePiece) {
+	i, slots, out := w.to, w.slots, w.vs[:len(w.slots)]
+	for _, c := range loose {
+		for shift := w.shift - c.slot; i < len(slots) && int(slots[i])+shift < len(c.vs); i++ {
+			out[i] = c.vs[max(int(slots[i])+shift, 0)]
 		}
-		w.vs[i] = loose[at].v
 	}
 }
 

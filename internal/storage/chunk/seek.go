@@ -180,12 +180,10 @@ type frames struct {
 }
 
 func (k *Seeker) findDrops(ts []int64, vs []float64) {
-	prev := math.Inf(-1)
-	for i, v := range vs {
-		if v < prev {
-			k.Drops = append(k.Drops, Drop{ts[i], prev})
+	for i := 1 + risingValues(vs); i < len(vs); i++ {
+		if vs[i] < vs[i-1] {
+			k.Drops = append(k.Drops, Drop{ts[i], vs[i-1]})
 		}
-		prev = v
 	}
 }
 

@@ -29,7 +29,7 @@ type strip struct {
 	n                        int
 	late                     []int32 // only if spread is not 0
 	pieces                   []piece
-	loose                    []looseSample
+	loose                    []loosePiece
 	holes                    []int // slots with no sample, or with a stale marker; ascending
 	markers                  []int // those with a stale marker
 	drops                    []stripDrop
@@ -43,12 +43,14 @@ type piece struct {
 	from, to, shift int
 }
 
-// A looseSample is one that is not encoded.
-type looseSample struct {
+// A loosePiece is samples that are not encoded, and have consecutive slots from one on. It shares the series' lists.
+type loosePiece struct {
 	slot int
-	t    int64
-	v    float64
+	ts   []int64
+	vs   []float64
 }
+
+func (c *loosePiece) end() int { return c.slot + len(c.vs) }
 
 // A stripDrop says that the first sample from a slot on is below the one before it, which has this value.
 type stripDrop struct {
@@ -57,7 +59,7 @@ type stripDrop struct {
 }
 
 func (p *strip) size() int {
-	return cap(p.pieces)*int(unsafe.Sizeof(piece{})) + 24*cap(p.loose) + 16*cap(p.drops) +
+	return cap(p.pieces)*int(unsafe.Sizeof(piece{})) + cap(p.loose)*int(unsafe.Sizeof(loosePiece{})) + 16*cap(p.drops) +
 		8*(cap(p.holes)+cap(p.markers)) + 4*(cap(p.late)+cap(p.lateItems))
 }
 
@@ -86,8 +88,8 @@ func (p *strip) value(slot int) float64 {
 			return c.value(slot - c.shift)
 		}
 	}
-	i, _ := slices.BinarySearchFunc(p.loose, slot, func(s looseSample, slot int) int { return s.slot - slot })
-	return p.loose[i].v
+	c := &p.loose[slices.IndexFunc(p.loose, func(c loosePiece) bool { return slot < c.end() })]
+	return c.vs[slot-c.slot]
 }
 
 // open finds the runs of s in [mint, maxt], and takes the interval of the longest. It reports whether that may suit a strip.
@@ -130,17 +132,23 @@ func (p *strip) lay(ts []int64, vs []float64) bool {
 		first, last = first-p.due(c.from+c.shift), last-p.due(slot)
 		earliest, latest = min(earliest, first, last), max(latest, max(first, last)+c.maxLate)
 	}
-	p.loose = resize(p.loose, len(ts))
-	loose, vs := p.loose[:len(ts)], vs[:len(ts)]
-	for i, t := range ts {
-		if i > 0 && t-previous == interval {
-			slot++
-		} else if slot = slotAfter(slot, t-previous, interval); slot >= 0 {
-			earliest, latest = min(earliest, t-p.due(slot)), max(latest, t-p.due(slot))
-		} else {
+	p.loose = p.loose[:0]
+	for i := 0; i < len(ts); {
+		first := slotAfter(slot, ts[i]-previous, interval)
+		if first < 0 {
 			return false
 		}
-		loose[i], previous = looseSample{slot, t, vs[i]}, t
+		if i == 0 || first > slot+1 {
+			p.loose = append(p.loose, loosePiece{first, ts[i:i], vs[i:i]})
+		}
+		earliest, latest = min(earliest, ts[i]-p.due(first)), max(latest, ts[i]-p.due(first))
+		n := 1
+		if i+1 < len(ts) && ts[i+1]-ts[i] == interval {
+			n += punctual(ts[i:], interval)
+		}
+		c := &p.loose[len(p.loose)-1]
+		c.ts, c.vs = c.ts[:len(c.ts)+n], c.vs[:len(c.vs)+n]
+		i, slot, previous = i+n, first+n-1, ts[i+n-1]
 	}
 	p.n, p.origin, p.spread = slot, p.origin+earliest, latest-earliest
 	return p.spread < interval && p.n <= maxStripSlots
@@ -182,17 +190,20 @@ func (p *strip) findFlaws(drops bool) bool {
 		}
 		previous = toFloat(c.last, c.divisor)
 	}
-	for _, s := range p.loose {
-		p.skip(next, s.slot)
-		next = s.slot + 1
-		if isStale(s.v) {
-			p.addHole(s.slot, true)
-			continue
+	for _, c := range p.loose {
+		p.skip(next, c.slot)
+		next = c.end()
+		for i := 0; i < len(c.vs); i++ {
+			if isStale(c.vs[i]) {
+				p.addHole(c.slot+i, true)
+				continue
+			}
+			if drops && c.vs[i] < previous {
+				p.drops = append(p.drops, stripDrop{c.slot + i, previous})
+			}
+			i += untilChange(c.vs[i:], !drops) - 1
+			previous = c.vs[i]
 		}
-		if drops && s.v < previous {
-			p.drops = append(p.drops, stripDrop{s.slot, previous})
-		}
-		previous = s.v
 	}
 	return true
 }
@@ -221,8 +232,10 @@ func (p *strip) readLate() {
 		p.readLateOf(c, ramp{int32(c.due(c.from) - p.due(c.from+c.shift)), int32(c.interval - p.interval)}, p.late[c.from+c.shift:next])
 	}
 	clear(p.late[next : p.n+1])
-	for _, s := range p.loose {
-		p.late[s.slot] = int32(s.t - p.due(s.slot))
+	for _, c := range p.loose {
+		for i, t := range c.ts {
+			p.late[c.slot+i] = int32(t - p.due(c.slot+i))
+		}
 	}
 }
 

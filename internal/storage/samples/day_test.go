@@ -12,6 +12,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/lab/dataset"
+	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
@@ -41,6 +42,7 @@ type simulatedDay struct {
 	db      *DB
 	now     int64
 	series  []dataset.Series // by id
+	isGauge []bool
 	scrapes [hourMillis / dataset.Interval][]generatedSample
 	files   map[string]bool // that have been counted
 	figures map[string]*mean
@@ -64,6 +66,8 @@ func newSimulatedDay(b *testing.B) *simulatedDay {
 	for _, s := range d.series {
 		_, err := d.db.Create(AppendKey(nil, s.Labels()))
 		require.NoError(b, err)
+		_, vs := s.Append(nil, nil, d.now, d.now+hourMillis)
+		d.isGauge = append(d.isGauge, !slices.IsSorted(slices.DeleteFunc(vs, math.IsNaN)))
 	}
 	checkpoint(b, d.db, 0)
 	d.db.writer.head.fill = 9 // not drawn at random, so that runs compare
@@ -144,12 +148,13 @@ func (d *simulatedDay) newBytes() (bytes float64) {
 	return bytes
 }
 
-// read finds the windows of rate(m[5m]) at an instant, at the few steps of a refresh, and at the steps of panels over several times.
+// read finds the windows of some counters' rate(m[5m]) at an instant and at the few steps of a refresh, and evaluates it at the steps of panels over several times.
 func (d *simulatedDay) read() {
 	const width, batch = 5 * 60_000, 128
 	v := d.db.View()
 	defer v.Close()
 	all := slices.Collect(index.ByMetric(readSegments(v.segments, &v.lease), v.present(d.now-width, d.now)))
+	all = slices.DeleteFunc(all, func(id ID) bool { return d.isGauge[id] })
 	var r Reader
 	timeBatches := func(name string, after int64, read func(ids []ID) error) {
 		ids := all[rand.IntN(len(all)/2):][:len(all)/4]
@@ -169,20 +174,21 @@ func (d *simulatedDay) read() {
 			return r.Ends(ids, &ends)
 		})
 	}
-	var seeker chunk.Seeker
+	var scratch kernel.Scratch
+	rate := kernel.Lookup("rate")
 	for _, panel := range []struct {
 		name         string
 		length, step int64
 	}{{"1h", hourMillis, 15_000}, {"6h", 6 * hourMillis, 60_000}, {"24h", dayMillis, 300_000}} {
 		grid := steps.Grid{Start: floorTo(d.now-panel.length, panel.step), Step: panel.step, Len: int(panel.length/panel.step) + 1}
-		reach := chunk.ReachOf(grid, width, chunk.NeedRising)
+		reach, at, out := kernel.ReachOf("rate", grid, width), &kernel.Windows{Grid: grid, Width: width}, make([]float64, grid.Len)
 		timeBatches(panel.name, grid.Start-width, func(ids []ID) error {
 			r.PrefetchCells(ids, reach)
 			for _, id := range ids {
 				if err := r.ReadCells(id, reach); err != nil {
 					return err
 				}
-				seeker.Windows(&r.Series, grid, width, true)
+				rate(&scratch, &r.Series, at, out)
 			}
 			return nil
 		})
