@@ -1,5 +1,7 @@
 # Halve the head's slot
 
+[871](871-pack-64-samples-into-the-head.md) has since replaced this slot.
+
 ## Problem, and how we knew
 
 `standin` with every series written has 60 million live series copies on one machine, and ran out of memory. A store of 200,000 series took 75 MB, of which

@@ -189,6 +189,9 @@ Add a line here for each new entry; a test checks that.
 | [236](236-read-labels-only-when-a-write-needs-them.md) | Read a series' labels only when a write needs them |
 | [237](237-hash-sixteen-keys-at-once.md) | Keep SHA-256, and hash sixteen keys at once |
 | [238](238-flush-full-slots-into-the-short-block.md) | Flush full slots, into the day's short block, at a quarter of a core |
+| [870](870-apply-a-scrape-as-a-row.md) | Apply a scrape as a row, and load what it needs in stages |
+| [871](871-pack-64-samples-into-the-head.md) | Pack 64 samples into the head, in the memory of 18 |
+| [872](872-encode-faster-and-keep-merging-in-twos.md) | Encode faster, and keep merging in twos |
 | [239](239-wait-for-a-burst-of-new-series.md) | Wait a moment for a burst of new series |
 | [240](240-what-a-sample-still-costs.md) | What a sample still costs |
 | [305](305-count-what-small-reads-cost-a-crowded-store.md) | Count what small reads cost a crowded store |

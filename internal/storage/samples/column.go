@@ -130,9 +130,11 @@ func addUp[Sum int64 | float64](out []Sum, c items, lo int, x, step int64) {
 	case int32Width:
 		addUpItems(out[1:], itemsOf[int32](c, end)[lo+1:], x, step)
 	default:
+		for ; len(out) >= 4; out, x = out[4:], x+4*step {
+			out[0], out[1], out[2], out[3] = Sum(x), Sum(x+step), Sum(x+2*step), Sum(x+3*step)
+		}
 		for i := range out {
-			out[i] = Sum(x)
-			x += step
+			out[i] = Sum(x + int64(i)*step)
 		}
 	}
 }

@@ -365,7 +365,7 @@ func (h *head) growSpill(id ID, size int) *spill {
 
 // read adds a series' samples in r's window to r.
 func (h *head) read(id ID, r *Reader) error {
-	s := h.slot(id)
+	s := r.slotOf(h, id)
 	if s == nil {
 		return nil
 	}

@@ -40,6 +40,16 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
 }
 
+// slotOf is h.slot, but for the series of a prefetched batch that is being read it needs no look-up. It may return an empty slot.
+func (r *Reader) slotOf(h *head, id ID) *slot {
+	if nth := r.prefetchedRead - 1; uint(nth) < uint(len(r.prefetched)) && r.prefetched[nth] == id {
+		if i := slices.Index(r.slotHeads, h); i >= 0 && r.slots[i*len(r.prefetched)+nth] != nil {
+			return r.slots[i*len(r.prefetched)+nth]
+		}
+	}
+	return h.slot(id)
+}
+
 // A sole is the entry of a series that has only one in a block, as nearly all have. With it, the series is
 // read without verifying the lines of the block's tables again. The zero value stands for any other series.
 type sole struct {
