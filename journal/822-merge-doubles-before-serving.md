@@ -42,7 +42,8 @@ We thought of catching up in full after each restart of a whole shard, which nee
 ## What it costs
 
 A recovered shard takes no writes until shard 0 and its keys' other shards have leaders, and a recovered shard 0 until all have. A handover needs all three replicas of the taker, as any backfill does.
-Catching up reads the labels of each of the shard's series about twice. It has not been timed on a large shard, nor on more than 15 shards.
+Catching up reads the labels of each of the shard's series about twice. We restored all of `medium`, seeded with windows on 24 stores, on four cores. In that one run the last shard had caught up 0.8 s after the last replica was running, with nothing to hand over.
+It has not been timed on hundreds of stores, where each may have to dial most others.
 
 ## What is still open
 
