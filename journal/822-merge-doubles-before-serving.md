@@ -54,4 +54,5 @@ A deletion that the shard had no time to tell of is missed in the same way.
 ## What failed
 
 - **Every handover hung at first.** A store hangs up after a call to another shard, and the transport then refused to dial for 100 ms, as if the peer were down. The settings' call always came just before ours. A link that was hung up is now dialled at once.
+- **A young shard answered before it had asked.** We held back reads only if the checkpoint had rows, but they may be only in the log. The tests' watch for doubles caught that in some of eight runs. Now every replica with rows waits, also in a new cluster, unless it was serving when they began.
 - **Two deadlocks were found by reading.** Shard 0 waited for a shard with doubles, which waited for shard 0's rows. So shard 0 answers as soon as it has gathered them. And the settings must flow while a shard serves nothing else.

@@ -451,6 +451,26 @@ func TestARestartOfAllStoresRaisesNoEpoch(t *testing.T) {
 	})
 }
 
+// Their checkpoints are from before the first row, so only their logs tell of it.
+func TestAShardWhoseReplicasHaveAllRestartedAsksBeforeItAnswers(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startPlaced(t)
+		c.moveTo(4)
+		c.load(pod("a", 1), 2)
+		for _, i := range lowStores {
+			c.Stores[i].Stop()
+		}
+		(&scraped{loaded: c.loaded}).replaceDisks(func(i int) string { return c.Stores[i].Folder }, highStores...)
+		time.Sleep(10 * time.Second)
+		for _, i := range highStores {
+			require.NoError(t, c.Stores[i].Ready())
+			require.False(t, answers(c.Stores[i].Shard(4)))
+		}
+		c.replace(func(i int) string { return c.Stores[i].Folder }, lowStores...)
+		require.Len(t, c.stored(), 1)
+	})
+}
+
 // Whatever has gone back, and to when, the cluster has all samples of the states that its shards went back to.
 func TestNoOrderOfRestoresLeavesDoublesOrLosesSamples(t *testing.T) {
 	for seed := range uint64(2) {

@@ -81,7 +81,11 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 			return err
 		}
 	}
-	r.machine.confirm() // before the next step, which may wait for shards that wait for this
+	if !r.machine.confirmed.Swap(true) { // before the next step, which may wait for shards that wait for this
+		if _, err := r.propose(ctx, r.machine.Tick()); err != nil { // which tells the followers
+			return err
+		}
+	}
 	if r.machine.shown.Load().stage == Unchecked {
 		if err := c.mergeDoubles(ctx); err != nil {
 			return err

@@ -31,7 +31,7 @@ type header struct {
 
 	findings        []uint64 // a finding for each record that has labels, or none if all are foundNothing
 	handover        bool     // the records are another shard's, which had kin of this one's: see handover.go
-	leaderConfirmed bool     // see Machine.unconfirmed
+	leaderConfirmed bool     // see Machine.confirmed
 }
 
 func (h header) encode(e *wire.Encoder) {

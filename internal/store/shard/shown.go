@@ -60,10 +60,7 @@ func (m *Machine) status(group replica.Status) Status {
 	if group.Serving && shown.index > group.Applied {
 		group.Applied, group.SafeTime = shown.index, shown.stamp
 	}
-	if group.Serving && shown.confirmed && !m.confirmed.Load() { // so the entry is from after this process began
-		m.confirm()
-	}
-	closed, unconfirmed := group.Serving && shown.closed, m.unconfirmed.Load()
+	closed, unconfirmed := group.Serving && shown.closed, m.isUnconfirmed(shown, group.Serving)
 	switch {
 	case closed:
 		group.Serving, group.Problem = false, cmp.Or(group.Problem, errCatchingUp.Error())

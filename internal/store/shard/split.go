@@ -123,9 +123,7 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 
 // carryOnFrom gives a child what its parent knows beside its state. Without that, the split would look like an outage.
 func (m *Machine) carryOnFrom(parent *Machine) {
-	if !parent.unconfirmed.Load() {
-		m.unconfirmed.Store(false)
-	}
+	m.servedWithoutRows.Store(parent.servedWithoutRows.Load())
 	m.confirmed.Store(parent.confirmed.Load())
 	m.news.add(parent.news.get())
 	m.uptime.Store(parent.uptime.Load())

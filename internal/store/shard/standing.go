@@ -34,10 +34,18 @@ const whyUnconfirmed = "all its replicas have restarted, so it answers reads onl
 // doubted is in place of a history once the shard has learned that it may have gone back, though its log does not say so.
 const doubted = math.MaxUint64
 
-// confirm ends the replica's doubt, for as long as the process runs: see catchup.go.
-func (m *Machine) confirm() {
-	m.confirmed.Store(true)
-	m.unconfirmed.Store(false)
+// isUnconfirmed takes the last entry of a replica. If that serves, the entry is from after this process began.
+func (m *Machine) isUnconfirmed(last *shownEntry, serving bool) bool {
+	switch {
+	case m.confirmed.Load():
+		return false
+	case serving && last.confirmed:
+		m.confirmed.Store(true)
+		return false
+	case serving && !last.usesRows:
+		m.servedWithoutRows.Store(true)
+	}
+	return last.usesRows && !m.servedWithoutRows.Load()
 }
 
 // standing is the part of the fence that says so. Each of its first two fields names a history by its replica.Entry.Recovery.

@@ -62,7 +62,6 @@ func (m *Machine) load() (err error) {
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.written.Store(m.applied)
 	m.heardConfirmed = false
-	m.unconfirmed.Store(m.usesRows() && !m.confirmed.Load())
 	m.showEntry(false)
 	m.showVersion()
 	m.showPolicy()
