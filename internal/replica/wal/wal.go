@@ -233,7 +233,7 @@ func (l *Log) Append(records [][]byte) ([]Position, error) {
 		}
 	}
 	s := l.newest()
-	if s == nil || s.size >= l.segmentBytes || s.records >= segmentRecords*max(1, l.segmentBytes/recordsBytes) {
+	if s == nil || s.size >= l.segmentBytes || s.records >= l.mostRecords() {
 		if err := l.roll(); err != nil {
 			return nil, err
 		}
@@ -315,10 +315,12 @@ func (s *segment) read(p Position) ([]byte, error) {
 	return record, nil
 }
 
+func (l *Log) mostRecords() int { return segmentRecords * max(1, l.segmentBytes/recordsBytes) }
+
 // EndSegment has the next Append begin a new segment.
 func (l *Log) EndSegment() {
 	if s := l.newest(); s != nil {
-		s.records = segmentRecords
+		s.records = l.mostRecords()
 	}
 }
 
