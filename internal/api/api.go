@@ -26,7 +26,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
-	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/running"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
@@ -122,18 +121,18 @@ const backfillPath = "/api/v1/backfill"
 
 func (s *server) routes() {
 	const get, post = http.MethodGet, http.MethodPost
-	s.route("query", s.entering(admit.Instants, s.serveAs(budget.Instant, s.instantQuery)), get, post)
-	s.route("query_range", s.serveRead(s.rangeQuery), get, post)
-	s.route("series", s.serveRead(s.series), get, post)
-	s.route("labels", s.serveRead(s.labelNames), get, post)
-	s.route("label/{name}/values", s.serveRead(s.labelValues), get, post)
+	s.route("query", s.serveAs(budget.Instant, s.instantQuery), get, post)
+	s.route("query_range", s.serve(s.rangeQuery), get, post)
+	s.route("series", s.serve(s.series), get, post)
+	s.route("labels", s.serve(s.labelNames), get, post)
+	s.route("label/{name}/values", s.serve(s.labelValues), get, post)
 	s.route("metadata", s.serve(s.metadata), get)
-	s.route("query_exemplars", s.serveRead(s.queryExemplars), get, post)
+	s.route("query_exemplars", s.serve(s.queryExemplars), get, post)
 	s.route("explain", s.serve(s.explain), get, post)
 	s.route("format_query", s.serve(s.formatQuery), get, post)
 	s.route("parse_query", s.serve(s.parseQuery), get, post)
-	s.handle(Tenants, reading, "/federate", s.serveRead(s.federate), get)
-	s.route("read", s.serveRead(s.remoteRead), post)
+	s.handle(Tenants, reading, "/federate", s.serve(s.federate), get)
+	s.route("read", s.serve(s.remoteRead), post)
 	// Senders may keep the paths of Mimir, Cortex and Thanos, and the default path of OTLP.
 	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/write", s.Ingest.ServeWrite, post), "POST /api/v1/push", "POST /api/prom/push", "POST /api/v1/receive")
 	Handle(s.mux, s.handle(OneTenant, writing, "/api/v1/otlp/v1/metrics", s.serveOTLP, post), "POST "+mimirsOTLPPath, "POST /v1/metrics")

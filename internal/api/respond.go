@@ -19,7 +19,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/running"
 )
 
@@ -44,22 +43,6 @@ type call struct {
 type endpoint func(*call) error
 
 func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bulk, e) }
-
-// serveRead is serve for a read of series or samples.
-func (s *server) serveRead(e endpoint) http.HandlerFunc {
-	return s.entering(admit.OtherReads, s.serve(e))
-}
-
-// entering lets writes go past a flood of reads.
-func (s *server) entering(at admit.Entrance, serve http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) {
-		if err := s.Query.AwaitEntry(r.Context(), at); err != nil {
-			writeFailure(w, err)
-			return
-		}
-		serve(w, r)
-	}
-}
 
 func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {

@@ -5,8 +5,6 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
-
-	"github.com/fanoutdb/fanout/internal/query/admit"
 )
 
 // ShortOfCores is a Config.ShortOfCores for a node that has its process to itself. It reports whether far more
@@ -16,11 +14,6 @@ func ShortOfCores() bool {
 	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
 	metrics.Read(waiting)
 	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
-}
-
-// AwaitEntry holds up a client's read that has just arrived, while reads give way to writes.
-func (n *Node) AwaitEntry(ctx context.Context, at admit.Entrance) error {
-	return n.queue.AwaitEntry(ctx, at)
 }
 
 // AwaitStart waits until this node's cores can take another of a client's range queries.

@@ -41,8 +41,6 @@ type Queue struct {
 	yield         func()               // runtime.Gosched, but for tests
 	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
 	gaveWay       prometheus.Counter
-	givesWayUntil atomic.Pointer[time.Time]
-	turnstiles    [entrances]chan struct{} // a token for each request that is passing
 
 	mu        sync.Mutex
 	lanes     [rowsLane + 1]lane
@@ -134,9 +132,6 @@ func (g *group) takesMore() bool {
 // for how many missing panels several requests are waiting, which tells a cold cache from a surge.
 func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queue {
 	q := &Queue{crowd: crowd, sites: map[Site][]lane{}, processorTime: monotonic.ProcessorTime, yield: runtime.Gosched}
-	for i := range q.turnstiles {
-		q.turnstiles[i] = make(chan struct{}, entriesPerCore*runtime.GOMAXPROCS(0))
-	}
 	q.gaveWay = promauto.With(registerer).NewCounter(prometheus.CounterOpts{Name: "fanout_admission_gave_way_total", Help: "Times that reads were held back because writes were waiting for this node's cores."})
 	for i := range q.lanes {
 		l := &q.lanes[i]

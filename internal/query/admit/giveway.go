@@ -36,7 +36,6 @@ func (q *Queue) GiveWay() {
 	defer q.mu.Unlock()
 	q.gaveWay.Inc()
 	q.lanes[startLane].concession.deepen()
-	q.givesWayUntil.Store(new(q.lanes[startLane].concession.endsAt))
 	q.lanes[replyLane].concession.deepen()
 	for lanes := range q.bySite() {
 		halve(lanes)
