@@ -204,6 +204,7 @@ Add a line here for each new entry; a test checks that.
 | [850](850-replace-a-leader-between-ticks.md) | Replace a silent leader between ticks, on the followers' own evidence |
 | [851](851-shorten-the-round-and-send-a-convoy.md) | Shorten the round to 150 ms, and send a leader's batches in one message |
 | [852](852-acknowledge-before-the-next-sync.md) | Acknowledge what a slow sync has saved before the next begins |
+| [853](853-what-holds-writes-up-under-a-flood-of-reads.md) | What holds writes up under a flood of reads |
 | [380](380-repeat-a-handover.md) | Repeat a handover whose messages are dropped |
 | [069](069-let-blocks-say-who-is-alive.md) | Let the blocks say which series are alive, and send look-ups sorted |
 | [070](070-halve-the-slot.md) | Halve the head's slot |
