@@ -252,3 +252,18 @@ func TestATornLastBatchOnAFullDiskStopsOnlyWrites(t *testing.T) {
 	require.Equal(t, append(sound, "taken"), records)
 	require.NoError(t, l.Doubt())
 }
+
+// A purge waits for this.
+func TestASegmentOfAnySizeEndsWhenAsked(t *testing.T) {
+	for _, segmentBytes := range []int{1 << 20, 256 << 20} {
+		l, err := wal.Open(wal.Dir(t.TempDir()), segmentBytes, func(wal.Position, []byte) error { return nil })
+		require.NoError(t, err)
+		for range 2 {
+			_, err = l.Append([][]byte{[]byte("a record")})
+			require.NoError(t, err)
+			l.EndSegment()
+		}
+		require.Equal(t, 2, l.Segments())
+		require.NoError(t, l.Close())
+	}
+}
