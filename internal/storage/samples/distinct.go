@@ -75,7 +75,9 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 		s := &sources[i]
 		var leader pairs.Sender
 		s.Source = k.source(&member{source: int32(i)})
-		leader, s.from, s.until = v.turns.Of(s.Group).Leader(window.from)
+		if turns := v.turns.Of(s.Group); len(turns) > 0 { // Before the first, nobody leads, and no stretch is looked for.
+			leader, s.from, s.until = turns.Leader(max(window.from, turns[0].From))
+		}
 		s.throughout = leader != "" && leader == s.Sender && !s.StandIn && s.until > window.to
 		s.allAround = s.throughout && s.from <= around.from && s.until > around.to
 	}

@@ -38,6 +38,7 @@ type merger struct {
 	stretches   []stretch
 	evenness    chunk.Evenness
 	tabledTimes []timeRange // that merged tables have served
+	ownTimes    []timeRange // in which it is just the copy that has been read
 
 	rule    pairs.Merger
 	past    past
@@ -349,5 +350,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.terms)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+2*len(m.validities))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.terms)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+cap(m.ownTimes)+2*len(m.validities))
 }

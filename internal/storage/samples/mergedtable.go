@@ -27,7 +27,8 @@ type mergedHeader struct {
 	file  timeRange // of the cell file's blocks
 	stamp uint64    // see stampOf
 	reach chunk.Reach
-	_     [6]byte
+	isOwn bool // the merged series has just the copy's own samples, so no table follows
+	_     [5]byte
 }
 
 const mergedHeaderSize = int(unsafe.Sizeof(mergedHeader{}))
@@ -69,6 +70,7 @@ type tableMerger struct {
 	view    *View // has only the file's blocks
 	file    timeRange
 	reader  Reader
+	own     Reader // of the carrier, as it is stored
 	encoder chunk.TableEncoder
 	key     []byte
 	ids     []ID
@@ -86,8 +88,10 @@ func newTableMerger(l layout, next ID, turns *Turns) *tableMerger {
 // renewReader bounds its memory. A series that needs more is very dense, and gets no merged table.
 func (m *tableMerger) renewReader() {
 	const mostBytes = 32 << 20
-	m.reader = Reader{}
-	m.reader.ReserveFrom(budget.NewPool("compaction", mostBytes).Open())
+	m.reader, m.own = Reader{}, Reader{}
+	account := budget.NewPool("compaction", mostBytes).Open()
+	m.reader.ReserveFrom(account)
+	m.own.ReserveFrom(account)
 }
 
 func (m *tableMerger) close() { _ = m.view.lease.Close() } // a read that failed has said so
@@ -110,17 +114,19 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 	}
 	r := &m.reader
 	r.Reset(m.view.Joined(kinship), inner.from, inner.to)
-	onlyFloats := true
+	onlyFloats, isOwn := true, alwaysLeads
 	r.merger.past.asked = false
 	for from := inner.from; from <= inner.to && err == nil && onlyFloats; from += dayMillis {
 		if err = r.ReadBetween(id, from, from+dayMillis-1); err == nil {
 			r.MinT, r.MaxT = from, min(from+dayMillis-1, inner.to)
 			r.decodeFrom(0)
-			m.encoder.Add(r.T, r.V)
+			if m.encoder.Add(r.T, r.V); isOwn {
+				isOwn, err = m.hasJust(id, r)
+			}
 			r.MinT, r.MaxT, onlyFloats = inner.from, inner.to, !r.Histograms
 		}
 	}
-	header := mergedHeader{file: m.file, stamp: stampOf(turns, m.file)}
+	header := mergedHeader{isOwn: isOwn, file: m.file, stamp: stampOf(turns, m.file)}
 	m.table, header.reach = m.encoder.Finish(append(m.table[:0], make([]byte, mergedHeaderSize)...))
 	if _, isDamage := errors.AsType[*CorruptError](err); err != nil && !isDamage {
 		m.renewReader()
@@ -130,8 +136,20 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 	if header.reach == chunk.NoTable || !onlyFloats || r.merger.past.asked || err != nil {
 		return nil, err
 	}
-	copy(m.table, mapped.Cast[byte]([]mergedHeader{header}))
+	if copy(m.table, mapped.Cast[byte]([]mergedHeader{header})); isOwn {
+		return m.table[:mergedHeaderSize], nil
+	}
 	return m.table, nil
+}
+
+// hasJust reports whether a copy has the same samples as a reader has decoded, in that reader's window.
+func (m *tableMerger) hasJust(id ID, merged *Reader) (bool, error) {
+	m.own.Reset(m.view, merged.MinT, merged.MaxT)
+	if err := m.own.Read(id); err != nil {
+		return false, err
+	}
+	m.own.decodeFrom(0)
+	return slices.Equal(m.own.T, merged.T) && slices.Equal(mapped.Cast[uint64](m.own.V), mapped.Cast[uint64](merged.V)), nil
 }
 
 // copiesOf returns, in order, a leader's copy and those that the other senders of some turns have of its series.
@@ -205,6 +223,7 @@ func (v *View) validityOf(of fileGroup) validity {
 }
 
 // eachMergedTable visits the times of a window that the merged tables serve, of those that a leader's tables carry.
+// The reader that it gives is the leader's own where the merged series is no different.
 func (r *Reader) eachMergedTable(leader *Reader, group pairs.Group, window timeRange, reach chunk.Reach, visit func(timeRange, *Reader) error) error {
 	m := r.merger
 	for i := range leader.Tables {
@@ -221,15 +240,18 @@ func (r *Reader) eachMergedTable(leader *Reader, group pairs.Group, window timeR
 		if header.reach < reach || header.stamp != valid.stamp {
 			continue
 		}
-		m.tabled.Tables = append(m.tabled.Tables[:0], chunk.TableOf(carried[mergedHeaderSize:]))
-		m.tabled.Floor = leader.Floor
+		from := leader
+		if !header.isOwn {
+			from = &m.tabled
+			from.Tables, from.Floor = append(from.Tables[:0], chunk.TableOf(carried[mergedHeaderSize:])), leader.Floor
+		}
 		isKnown := func(one *relative) bool { return one.Sender != "" && one.Group == group && !one.StandIn }
 		for rest := window.clip(valid.timeRange); !rest.isEmpty(); {
 			var clear timeRange
 			if clear, rest = m.cutAtStrangers(rest, isKnown); clear.isEmpty() {
 				continue
 			}
-			if err := visit(clear, &m.tabled); err != nil {
+			if err := visit(clear, from); err != nil {
 				return err
 			}
 		}

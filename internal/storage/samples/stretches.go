@@ -92,10 +92,14 @@ func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(str
 	for i, l := range m.leads {
 		from, leader := r.readerOf(&m.leader, timeRange{r.MinT, r.MaxT}.widened(evenBefore, evenAfter)), &m.relatives[l.relative]
 		if i == 0 || m.leads[i-1].relative != l.relative {
+			m.ownTimes = m.ownTimes[:0]
 			err := r.readEvenness(from, leader.id, reach)
 			if err == nil && len(from.Tables) > 0 {
 				err = r.eachMergedTable(from, leader.Group, window, reach, func(times timeRange, table *Reader) error {
-					m.tabledTimes = append(m.tabledTimes, times)
+					if m.tabledTimes = append(m.tabledTimes, times); table == from {
+						m.ownTimes = append(m.ownTimes, times)
+						return nil
+					}
 					return visit(stretch{timeRange: times}, table)
 				})
 			}
@@ -110,16 +114,38 @@ func (r *Reader) eachStretch(window timeRange, reach chunk.Reach, visit func(str
 			alone := r.aloneIn(l, leader.id, m.place, even, n == len(m.evenness.Found)-1 && m.evenness.EndsEven(), window)
 			for !alone.isEmpty() {
 				var clear timeRange
-				if clear, alone = m.cutAtStrangers(alone, leader.knows); clear.isEmpty() {
-					continue
+				if clear, alone = m.cutAtStrangers(alone, leader.knows); !clear.isEmpty() {
+					m.ownTimes = append(m.ownTimes, clear)
 				}
-				if err := visit(stretch{clear, leader.id}, from); err != nil {
-					return err
-				}
+			}
+		}
+		if i+1 < len(m.leads) && m.leads[i+1].relative == l.relative {
+			continue
+		}
+		for _, times := range joinTimes(m.ownTimes) {
+			if err := visit(stretch{times, leader.id}, from); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
+}
+
+// joinTimes sorts some times in place, and makes one of those that overlap.
+func joinTimes(all []timeRange) []timeRange {
+	if len(all) < 2 {
+		return all
+	}
+	slices.SortFunc(all, func(a, b timeRange) int { return cmp.Compare(a.from, b.from) })
+	joined := all[:1]
+	for _, next := range all[1:] {
+		if last := &joined[len(joined)-1]; last.overlaps(next) {
+			*last = last.cover(next)
+		} else {
+			joined = append(joined, next)
+		}
+	}
+	return joined
 }
 
 // readEvenness reads a copy, and finds where it is even.
