@@ -19,13 +19,22 @@ func (s *selector) readByStretches(id samples.ID, r *row) (done bool, err error)
 	if s.pinned || s.at.Lookback != 0 || s.native != nil {
 		return false, nil
 	}
-	onlyFloats := true
+	onlyFloats, all := true, stepRange{-1, -1}
+	// Most series of a long window live for only a part of it.
+	lived := func() stepRange {
+		if all.from < 0 {
+			mint, maxt := s.reader.Life()
+			all.from = s.at.Before(mint)
+			all.to = max(s.at.Before(maxt+s.at.Width), all.from)
+		}
+		return all
+	}
 	s.stretches, s.reader.Histograms = s.stretches[:0], false
 	isMerged, err := s.reader.Stretches(id, s.reach, func(mint, maxt int64, from *samples.Reader) error {
 		if onlyFloats = onlyFloats && !from.Histograms; !onlyFloats {
 			return nil
 		}
-		inside := stepRange{s.at.Before(mint + s.at.Width - 1), s.at.Before(maxt + 1)}
+		inside := stepRange{max(s.at.Before(mint+s.at.Width-1), lived().from), min(s.at.Before(maxt+1), lived().to)}
 		for some, more := s.claim(inside); more; some, more = s.claim(inside) {
 			if err := s.evaluate(r, some, from); err != nil {
 				return err
@@ -36,8 +45,7 @@ func (s *selector) readByStretches(id samples.ID, r *row) (done bool, err error)
 	if !isMerged || !onlyFloats || err != nil {
 		return false, err
 	}
-	all := stepRange{0, s.grid.Len}
-	for some, more := s.claim(all); more; some, more = s.claim(all) {
+	for some, more := s.claim(lived()); more; some, more = s.claim(all) {
 		if err := s.reader.ReadBetween(id, s.at.At(some.from)-s.at.Width+1, s.at.At(some.to-1)); err != nil || s.reader.Histograms {
 			return false, err
 		}

@@ -153,12 +153,12 @@ func (r *Reader) isLoneLeader(id ID, around timeRange) bool {
 	return sender == one.Sender && until > life.to
 }
 
-// readMerged is read for the merger's series.
+// readMerged is read for the merger's series. It looks for stretches if that is worth while, or it is told to.
 func (r *Reader) readMerged(byStretches bool) error {
 	m := r.merger
 	m.stretches, m.runBytes = m.stretches[:0], 0
 	window := timeRange{r.MinT, r.MaxT}.clip(r.view.lifeOf(m.place))
-	if byStretches {
+	if byStretches || r.worthStretches(window) {
 		if whole, err := r.listStretches(window); whole || err != nil {
 			return err
 		}

@@ -223,7 +223,7 @@ func (r *Reader) read(id ID, reach chunk.Reach) (err error) {
 		return r.refusal
 	}
 	if r.clear(); r.merges && r.isMerged(id) {
-		return r.readMerged(r.worthStretches())
+		return r.readMerged(false)
 	}
 	if err := r.readFiles(id, reach); err != nil {
 		return err

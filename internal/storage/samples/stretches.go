@@ -236,9 +236,8 @@ func (m *merger) cutAtStrangers(times timeRange, isKnown func(*relative) bool) (
 }
 
 // worthStretches is false for a short part of the window, which is read because it is in no stretch.
-func (r *Reader) worthStretches() bool {
-	times := timeRange{r.MinT, r.MaxT}
-	return times == r.whole && !r.merger.triedStretches || times.millis() > pairs.Foresight
+func (r *Reader) worthStretches(lived timeRange) bool {
+	return timeRange{r.MinT, r.MaxT} == r.whole && !r.merger.triedStretches || lived.millis() > pairs.Foresight
 }
 
 // isShortAndChangesHands reports whether a window is read sooner by the rule, since the lead passes in it.
@@ -294,6 +293,15 @@ func (r *Reader) Stretches(id ID, reach chunk.Reach, visit func(mint, maxt int64
 	}
 	r.merger.triedStretches = true
 	return true, r.eachStretch(timeRange{r.MinT, r.MaxT}, reach, func(s stretch, from *Reader) error { return visit(s.from, s.to, from) })
+}
+
+// Life returns times of the window outside which a series has no sample, once Stretches has found that it has copies, or while that visits.
+func (r *Reader) Life() (mint, maxt int64) {
+	life := timeRange{r.MinT, r.MaxT}
+	if life.millis() > 2*hourMillis { // Few series begin or end in a shorter one.
+		life = life.clip(r.view.lifeOf(r.merger.place))
+	}
+	return life.from, life.to
 }
 
 // prefetchMerged prefetches the leading copies of those of a batch that have copies, and returns the other series.
