@@ -26,6 +26,9 @@ Add a line here for each new entry; a test checks that.
 | [720](720-read-a-pair-by-stretches.md) | Read a pair by stretches, and merge by the rule only where the leader's copy is not even |
 | [721](721-let-a-copys-table-carry-the-merged-one.md) | Let a copy's table carry the merged one, and let Ends watch the leader |
 | [880](880-look-back-without-bound-for-a-slow-series.md) | Look back without bound for a standby's slow series |
+| [881](881-read-a-pair-nearly-as-one-sender.md) | Find a pair's leader once, and prove most merges in one pass |
+| [882](882-let-a-read-say-what-is-settled.md) | Let a read say how far back a sample can change it |
+| [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
 | [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |

@@ -34,6 +34,9 @@ func (s *selector) readByStretches(id samples.ID, r *row) (done bool, err error)
 		if onlyFloats = onlyFloats && !from.Histograms; !onlyFloats {
 			return nil
 		}
+		if all.from < 0 && mint <= s.reader.MinT && s.reader.MaxT <= maxt {
+			all = stepRange{0, s.grid.Len}
+		}
 		inside := stepRange{max(s.at.Before(mint+s.at.Width-1), lived().from), min(s.at.Before(maxt+1), lived().to)}
 		for some, more := s.claim(inside); more; some, more = s.claim(inside) {
 			if err := s.evaluate(r, some, from); err != nil {
