@@ -45,10 +45,12 @@ func (c *count) recall(hash uint64) bool {
 	return false
 }
 
-// senderOf returns 1 + the index of a series' sender.
+// senderOf returns 1 + the index of the last series' sender.
 func (r *request) senderOf(from *decode.Sender) (uint16, error) {
-	if n := len(r.senders); n > 0 && r.senders[n-1].Sender == from {
-		return uint16(n), nil
+	if len(r.series) > 1 { // It is mostly that of the series before.
+		if n := r.series[len(r.series)-2].sender; n != 0 && r.senders[n-1].Sender == from {
+			return n, nil
+		}
 	}
 	if n, ok := r.senderNumbers[from.ID]; ok {
 		return n, nil
