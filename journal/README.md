@@ -202,6 +202,10 @@ Add a line here for each new entry; a test checks that.
 | [307](307-remember-what-the-last-scrape-showed.md) | Remember a late sender's series, and guess the next row |
 | [308](308-take-new-series-with-fewer-look-ups.md) | Take new series with fewer look-ups, and give their memory back |
 | [309](309-what-a-sample-costs-now.md) | What a sample costs now |
+| [860](860-decode-each-distinct-label-once.md) | Decode each distinct label once, and keep SHA-256 |
+| [861](861-import-by-chunks.md) | Carry a backfill's floats as chunks |
+| [862](862-keep-new-series-as-numbered-labels.md) | Keep new series as rows of numbered labels, and compress their entries |
+| [863](863-what-each-way-in-costs.md) | What each way in costs |
 | [357](357-hand-writes-off-from-a-starved-query-node.md) | Hand writes off from a query node that is short of cores |
 | [358](358-lead-where-the-loop-wakes-promptly.md) | Lead where the event loop wakes promptly |
 | [850](850-replace-a-leader-between-ticks.md) | Replace a silent leader between ticks, on the followers' own evidence |
