@@ -164,15 +164,18 @@ func TestADamagedStoreFetchesOnlyTheFilesThatItLacks(t *testing.T) {
 	requireRightAlone(t, c, node.Name)
 }
 
-// The replicas of a store share one log, which is normally cut at an eighth of the memory limit.
+// The replicas of a store share one log, which is normally cut at five sixteenths of the memory limit.
 func TestAStoreCutsItsLogWhileOneReplicaWaitsForACopy(t *testing.T) {
 	t.Parallel()
-	const cutAt = 1 << 30 / 8
+	const cutAt, memoryLimit = 128 << 20, "409MiB"
 	c, _ := seededTriple(t)
 	node := c.Node("store-2")
 	kill(t, c, node.Name)
 	require.NoError(t, os.RemoveAll(node.Data+"/shard-0"))
 	node.Argv = append(node.Argv, "--catch-up-rate", "1KiB")
+	limit := slices.Index(node.Argv, "--memory-limit")
+	require.Positive(t, limit)
+	node.Argv[limit+1] = memoryLimit
 	p, err := node.Start()
 	require.NoError(t, err)
 	t.Cleanup(func() { p.Stop(0) })
