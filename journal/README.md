@@ -376,6 +376,7 @@ Add a line here for each new entry; a test checks that.
 | [773](773-exemplars-live-in-their-series-shard.md) | Exemplars live in their series' shard |
 | [805](805-a-second-reading-of-changed-tests.md) | A second reading of the promises and tests that changed since 0.3.0 |
 | [795](795-trying-to-break-ha-pairs.md) | Trying to break HA pairs on a real cluster |
+| [896](896-a-second-reading-of-the-growth-work.md) | A second reading of the record, the changed tests and the promises |
 | [806](806-the-words-of-a-bad-file.md) | The words of a bad file delay other texts |
 | [807](807-texts-that-exchange-rules-change-together.md) | Texts that exchange rules change together |
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
@@ -772,6 +773,8 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RE22](bug-RE22-a-group-moves-to-a-bad-file.md) | Alerts resolve when their group moves to a bad file |
 | [RE24](bug-RE24-a-slow-series-of-one-sender.md) | A slow series that only one sender has was hidden, and its first samples still are |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
+| [RR1](bug-RR1-a-nodes-own-rule-file-waits-for-ever.md) | A node's own rule file waited for ever (partly open) |
+| [RR2](bug-RR2-bad-releases-in-a-row.md) | A rule stopped or ran twice after bad releases in a row (partly open) |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |
 | [RV7](bug-RV7-one-of-two-groups-goes-first.md) | After a hole, one of two groups that read each other finds no result of the other |
 | [RX5](bug-RX5-rules-wait-out-a-correction-backwards.md) | Alerts go on after a correction of the clocks backwards |

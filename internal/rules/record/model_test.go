@@ -48,6 +48,7 @@ func (t text) overlaps(other text) bool {
 type model struct {
 	inForce  map[string]text // by path
 	proposed map[string]int64
+	came     map[string]int64
 	has      map[string]map[string]*had // by node and path
 	epochs   []epoch
 }
@@ -85,7 +86,7 @@ func (m *model) propose(now int64, node string, disk, read map[string]text, live
 }
 
 func (m *model) clone() *model {
-	c := &model{maps.Clone(m.inForce), maps.Clone(m.proposed), map[string]map[string]*had{}, slices.Clip(m.epochs)}
+	c := &model{maps.Clone(m.inForce), maps.Clone(m.proposed), maps.Clone(m.came), map[string]map[string]*had{}, slices.Clip(m.epochs)}
 	for node, paths := range m.has {
 		c.has[node] = map[string]*had{}
 		for path, h := range paths {
@@ -97,9 +98,11 @@ func (m *model) clone() *model {
 
 // try reports false if it has had to hold more paths.
 func (m *model) try(now int64, node string, disk, read map[string]text, live func(string) bool, held map[string]bool) bool {
-	own, before, outOfStep := m.has[node], maps.Clone(m.inForce), false
+	own, before, behindSince := m.has[node], maps.Clone(m.inForce), now
 	for path, h := range own {
-		outOfStep = outOfStep || h.gone || !h.now.bad() && (!h.follows || h.good != m.inForce[path])
+		if h.gone || !h.now.bad() && (!h.follows || h.good != m.inForce[path]) {
+			behindSince = min(behindSince, cmp.Or(h.waitsSince, h.since))
+		}
 	}
 	keepsPath := func(path string) bool {
 		return m.anyOther(node, path, func(other string, h *had) bool { return !h.gone && live(other) })
@@ -130,7 +133,7 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 	for path, t := range before {
 		for other := range maps.Clone(moves) {
 			isGained := func(rule string) bool { return t.count(rule) > 0 && gain(other, rule) > 0 }
-			if outOfStep && (own[path] == nil || disk[path] == "" && !own[path].follows) && slices.ContainsFunc(ruleNames, isGained) {
+			if m.came[path] >= behindSince && (own[path] == nil || disk[path] == "" && !own[path].follows) && slices.ContainsFunc(ruleNames, isGained) {
 				own[path], moves[path], held[path] = &had{good: t, now: t, follows: true}, "", true
 			}
 		}
@@ -173,8 +176,9 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		for other, t := range m.inForce {
 			overtaken = overtaken || h.missed && m.proposed[other] > h.since && t.overlaps(h.good) && keepsPath(other)
 		}
-		if !h.follows && read[path] != "" && !slices.ContainsFunc(givenUp, h.good.overlaps) && !overtaken && !held[path] {
-			h.follows, m.inForce[path], m.proposed[path] = true, h.good, h.since
+		wentBad := h.now.bad() && h.waitsSince != 0
+		if !h.follows && read[path] != "" && !wentBad && !slices.ContainsFunc(givenUp, h.good.overlaps) && !overtaken && !held[path] {
+			h.follows, m.inForce[path], m.proposed[path], m.came[path] = true, h.good, h.since, now
 		}
 	}
 	all := slices.Collect(maps.Values(own))
@@ -184,7 +188,7 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		renamedTo := func(w *had) bool {
 			explained := has(func(o *had) bool { return o.gone && o.now == w.now })
 			elsewhere := has(func(o *had) bool { return o.follows && !o.gone && o.now == h.now })
-			return !w.follows && (w.now == h.now || !explained && !elsewhere && w.since >= h.since)
+			return !w.follows && (w.now == h.now || !explained && !elsewhere && (w.since >= h.since || w.now.bad() && w.badSince >= h.since))
 		}
 		var merged bool
 		for other, w := range own {
@@ -330,7 +334,7 @@ func TestTheRecordIsThatOfTheModel(t *testing.T) {
 	nodes, paths := []string{"a", "b", "c"}, []string{"p", "q", "r"}
 	for seed := range uint64(300) {
 		random, c := rand.New(rand.NewPCG(seed, 0)), newCluster()
-		m := &model{inForce: map[string]text{}, proposed: map[string]int64{}, has: map[string]map[string]*had{"a": {}, "b": {}, "c": {}}}
+		m := &model{inForce: map[string]text{}, proposed: map[string]int64{}, came: map[string]int64{}, has: map[string]map[string]*had{"a": {}, "b": {}, "c": {}}}
 		var story strings.Builder
 		step := func(node string, files map[string]text) {
 			fmt.Fprintf(&story, "\n%s: %q, down %v", node, files, c.down)

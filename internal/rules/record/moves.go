@@ -82,9 +82,14 @@ func (all moves) holdLinked(held map[string]bool, waits func(move) bool) {
 	}
 }
 
+// mayHaveMissed reports whether a file has come since the node fell out of step. One that it has lacked while in step is another node's own.
+func (k *disk) mayHaveMissed(f *File) bool {
+	return f.Since >= k.behindSince
+}
+
 // rivals is rule 7. It returns the files that the node now begins to follow, as if it had had their paths.
 func (k *disk) rivals(all moves, had map[string]*Holding) (rivals []*Holding) {
-	if !k.outOfStep {
+	if k.behindSince == k.Epoch {
 		return nil
 	}
 	gained := map[content]bool{}
@@ -96,7 +101,7 @@ func (k *disk) rivals(all moves, had map[string]*Holding) (rivals []*Holding) {
 	for path, ids := range k.atPath {
 		f := k.Files[ids[0]]
 		isGained := func(r *Rule) bool { return gained[content{f.Tenant, r.Name, r.Identity}] }
-		if had[path] == nil && k.Files[k.before[path].GetFile()] == nil && k.by.Covers(path) && slices.ContainsFunc(k.rulesOf(f), isGained) {
+		if had[path] == nil && k.Files[k.before[path].GetFile()] == nil && k.mayHaveMissed(f) && k.by.Covers(path) && slices.ContainsFunc(k.rulesOf(f), isGained) {
 			rivals = append(rivals, &Holding{Path: []byte(path), File: ids[0], Hash: f.Hash, Epoch: k.Epoch, Gone: true})
 		}
 	}

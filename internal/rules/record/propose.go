@@ -17,7 +17,7 @@ import (
 //
 //  1. A good text replaces the file's once no live node has that. A node that is silent, or whose own
 //     file has gone bad, gives way only to a text that is newer than the one in force.
-//  2. A bad text proposes nothing.
+//  2. A bad text proposes nothing. Nor does the good one before it, if that was waiting.
 //  3. A file is removed when a node lets go of it and no live node has its path, or when no node in the topology follows it.
 //  4. A new path waits while it has a group's name or a rule of a text that the node has given up, and that is still in force.
 //     So does a path whose file was removed without the node, beside a newer one that a live node has.
@@ -28,8 +28,8 @@ import (
 //  6. A text waits if it loses a rule that may have moved into one of the node's bad files, or gains one that may have left one.
 //     That goes by the bad file's words, and where those cannot tell, by whether it has changed since the text began to wait.
 //     A removal counts as an empty text, but leaves a bad path that has no file to rule 4.
-//  7. A node that is out of step may have missed a release. So a file that it lacks counts as one that it has given up, if one of
-//     its texts gains a rule of that. Nor does it begin to run a text side by side.
+//  7. A node that is out of step may have missed a release. So a file that has come since, and that it lacks, counts as one that it
+//     has given up, if one of its texts gains a rule of that. Nor does it begin to run a text side by side with such a file.
 //  8. If some texts gain a rule's name and others lose it, all of those come into force together, or wait together.
 
 // An Offer is one of a node's files, or a group that was loaded by the API.
@@ -99,7 +99,7 @@ func (d *draft) takeStored(offers []Offer) {
 }
 
 func (d *draft) enact(id uint64, o Offer, proposed uint64) {
-	f := &File{Path: []byte(o.Path), Tenant: o.Tenant, Stored: o.Stored, Hash: o.Hash, Text: o.Text, Proposed: proposed}
+	f := &File{Path: []byte(o.Path), Tenant: o.Tenant, Stored: o.Stored, Hash: o.Hash, Text: o.Text, Proposed: proposed, Since: cmp.Or(d.Files[id].GetSince(), d.Epoch)}
 	for _, g := range o.Groups {
 		f.Groups, d.outlines[g.Id] = append(f.Groups, g.Id), g
 	}
@@ -120,12 +120,12 @@ type follower struct {
 // A disk is the proposer's files, beside those of the other nodes.
 type disk struct {
 	*draft
-	before    map[string]*Holding // by path
-	holdings  []*Holding
-	followers map[uint64][]follower // by file
-	badSince  map[string]uint64     // by path, the epoch at which some node got it, if that has no file for it
-	atPath    map[string][]uint64   // the files, in order
-	outOfStep bool                  // some of what the node last had is not in force
+	before      map[string]*Holding // by path
+	holdings    []*Holding
+	followers   map[uint64][]follower // by file
+	badSince    map[string]uint64     // by path, the epoch at which some node got it, if that has no file for it
+	atPath      map[string][]uint64   // the files, in order
+	behindSince uint64                // the epoch from which the node may have been out of step; the draft's if all that it last had is in force
 }
 
 // takeFiles changes the draft by all offers and removals, except those of the paths that are held. If it finds that more must be held,
@@ -157,7 +157,7 @@ func (d *draft) takeFiles(offers []Offer, held map[string]bool) bool {
 	givenUp, elsewhere := sync.OnceValue(func() contents { return k.givenUp(gone) }), sync.OnceValue(k.elsewhere)
 	waiting := map[*Holding]string{} // with their tenants
 	for _, o := range unplaced {
-		if h := had[o.Path]; o.Hash == 0 || held[o.Path] || givenUp().overlaps(o.Groups, 0) || h.File != 0 && elsewhere().overlaps(o.Groups, h.Epoch) {
+		if h := had[o.Path]; o.Hash == 0 || k.wentBadAsItWaited(o) || held[o.Path] || givenUp().overlaps(o.Groups, 0) || h.File != 0 && elsewhere().overlaps(o.Groups, h.Epoch) {
 			waiting[h] = o.Tenant
 		} else {
 			h.File = xxhash.Sum64(fmt.Append(nil, d.Epoch, " ", o.Path))
@@ -196,7 +196,10 @@ func (d *draft) takeFiles(offers []Offer, held map[string]bool) bool {
 
 func (d *draft) disk() *disk {
 	k := &disk{draft: d, before: map[string]*Holding{}, followers: map[uint64][]follower{}, badSince: map[string]uint64{}, atPath: map[string][]uint64{}}
-	k.outOfStep = len(d.last.Waiting(d.by.Name)) > 0
+	k.behindSince = d.Epoch
+	for _, h := range d.last.Waiting(d.by.Name) {
+		k.behindSince = min(k.behindSince, cmp.Or(h.WaitsSince, h.Epoch))
+	}
 	for _, h := range d.last.Proposals[d.by.Name].GetHoldings() {
 		k.before[string(h.Path)] = h
 	}
@@ -242,6 +245,11 @@ func (k *disk) hold(o Offer) *Holding {
 	return h
 }
 
+// wentBadAsItWaited is rule 2, for a path whose last good text has never been in force.
+func (k *disk) wentBadAsItWaited(o Offer) bool {
+	return o.Refused != 0 && k.before[o.Path].GetWaitsSince() != 0
+}
+
 // replace puts an offer in force if its path has a file and rule 1 allows that.
 func (k *disk) replace(h *Holding, o Offer) {
 	switch f := k.Files[h.File]; {
@@ -263,7 +271,7 @@ func (k *disk) fileFor(o Offer, followed uint64) uint64 {
 		func(id uint64) bool { return k.Files[id].Hash == o.Hash },
 		func(id uint64) bool { return sharesGroup(k.Files[id], o.Groups) },
 		func(id uint64) bool { return id == followed || o.Hash == 0 },
-		func(id uint64) bool { return !k.keepsPath(id) || k.outOfStep },
+		func(id uint64) bool { return !k.keepsPath(id) || k.mayHaveMissed(k.Files[id]) },
 	} {
 		if i := slices.IndexFunc(ids, fits); i >= 0 {
 			return ids[i]
@@ -310,7 +318,7 @@ func (k *disk) gone(had map[string]*Holding, hasBadPath bool) (gone []*Holding) 
 }
 
 // mayBeRenamed returns those of the paths that are gone for which one that waits may be a new name. If it has just the text of some,
-// it is theirs. Otherwise it may be that of any which went no later than it came, and whose text is under no other path now.
+// it is theirs. Otherwise it may be that of any which went no later than it came or last changed, and whose text is under no other path now.
 func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Holding {
 	text := func(h *Holding) uint64 { return cmp.Or(h.Refused, h.Hash) }
 	went, waits, placed, unexplained := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[string]uint64{}
@@ -324,8 +332,10 @@ func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Hol
 			placed[text(h)] = true
 		case went[text(h)]:
 			waits[text(h)] = true
-		default:
+		case k.before[string(h.Path)] == nil:
 			unexplained[tenant] = max(unexplained[tenant], h.Epoch)
+		default:
+			unexplained[tenant] = max(unexplained[tenant], h.Epoch, h.RefusedAt)
 		}
 	}
 	return slices.DeleteFunc(gone, func(h *Holding) bool {

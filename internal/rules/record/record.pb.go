@@ -76,6 +76,7 @@ type File struct {
 	Text          []byte                 `protobuf:"bytes,5,opt,name=text,proto3" json:"text,omitempty"`          // compressed with snappy
 	Proposed      uint64                 `protobuf:"varint,6,opt,name=proposed,proto3" json:"proposed,omitempty"` // the epoch at which the text came to the node that has put it in force
 	Groups        []uint64               `protobuf:"fixed64,7,rep,packed,name=groups,proto3" json:"groups,omitempty"`
+	Since         uint64                 `protobuf:"varint,8,opt,name=since,proto3" json:"since,omitempty"` // the epoch at which its first text came into force
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -157,6 +158,13 @@ func (x *File) GetGroups() []uint64 {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *File) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
 }
 
 // A Proposal is what one query node has on its disk.
@@ -624,7 +632,7 @@ const file_internal_rules_record_record_proto_rawDesc = "" +
 	"\n" +
 	"\"internal/rules/record/record.proto\x12\rfanout.record\"\x1c\n" +
 	"\x04Head\x12\x14\n" +
-	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xa6\x01\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\"\xbc\x01\n" +
 	"\x04File\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\fR\x04path\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\tR\x06tenant\x12\x16\n" +
@@ -632,7 +640,8 @@ const file_internal_rules_record_record_proto_rawDesc = "" +
 	"\x04hash\x18\x04 \x01(\x06R\x04hash\x12\x12\n" +
 	"\x04text\x18\x05 \x01(\fR\x04text\x12\x1a\n" +
 	"\bproposed\x18\x06 \x01(\x04R\bproposed\x12\x16\n" +
-	"\x06groups\x18\a \x03(\x06R\x06groups\"t\n" +
+	"\x06groups\x18\a \x03(\x06R\x06groups\x12\x14\n" +
+	"\x05since\x18\b \x01(\x04R\x05since\"t\n" +
 	"\bProposal\x122\n" +
 	"\bholdings\x18\x01 \x03(\v2\x16.fanout.record.HoldingR\bholdings\x12\x18\n" +
 	"\acluster\x18\x02 \x01(\tR\acluster\x12\x1a\n" +

@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestARuleThatIsEditedAsItsFileAndGroupAreRenamedRunsOnce(t *testing.T) {
@@ -125,6 +127,76 @@ func TestNodesWithFilesOfTheirOwnMayShareARuleThroughARollout(t *testing.T) {
 	c.evaluated([]string{"a", "b"})
 	require.Equal(t, []string{"p=g:A2,B1", "q=h:A1", "r=i:A1"}, c.texts())
 	require.Empty(t, slices.Concat(c.Waiting("a"), c.Waiting("b")))
+}
+
+// RR1.
+func TestANodesOwnFileComesIntoForceDuringARollout(t *testing.T) {
+	for name, path := range map[string]string{"with another's alert": "r", "at another's path": "q"} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster()
+			c.save("a", files{"p": "g:B1", "q": "h:A1"})
+			c.save("b", files{"p": "g:B1"})
+			c.save("b", files{"p": "g:B2"})
+			c.save("b", files{path: "i:A1"})
+			c.save("a", files{"p": "g:B2"})
+			c.evaluated([]string{"a", "b"})
+			require.Equal(t, []string{"p=g:B2", "q=h:A1", path + "=i:A1"}, c.texts())
+			require.Empty(t, slices.Concat(c.Waiting("a"), c.Waiting("b")))
+		})
+	}
+}
+
+// The nodes cannot tell this from a file that has a new name in each of two releases.
+func TestKnownOwnFilesThatShareARuleComeDuringOneRollout(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:B1"})
+	c.save("b", files{"p": "g:B1"})
+	c.save("b", files{"p": "g:B2"})
+	c.save("a", files{"q": "h:A1"})
+	c.save("b", files{"r": "i:A1"})
+	c.save("a", files{"p": "g:B2"})
+	c.evaluated([]string{"a", "b"})
+	got, want := c.texts(), []string{"p=g:B2", "q=h:A1", "r=i:A1"}
+	for _, t := range []text{"", "i:A1"} { // the remedy
+		c.save("b", files{"r": t})
+		c.evaluated([]string{"a", "b"})
+	}
+	require.Equal(t, want, c.texts())
+	known.Bug(t, "RR1", func(t known.T) { require.Equal(t, want, got) })
+}
+
+// RR2.
+func TestARuleRunsOnceThroughTwoBadReleases(t *testing.T) {
+	for name, releases := range map[string][]files{
+		"a file goes bad as it waits":         {{"p": "! B", "q": "h:A1"}, {"p": "g:A2,B1", "q": "!"}},
+		"a bad file changes as another goes":  {{"p": "g:B1", "q": "! A"}, {"p": "", "q": "! A B"}},
+		"so does one that cannot be read":     {{"p": "g:B1", "q": "! A"}, {"p": "", "q": "!?"}},
+		"a file goes bad as another one goes": {{"p": "", "q": "! A", "r": "h:B1"}, {"q": "", "r": "! A B"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster()
+			c.save("a", files{"p": "g:A1,B1"})
+			for _, change := range releases {
+				c.save("a", change)
+				all := c.evaluated([]string{"a"})
+				require.Equal(t, []int{1, 1}, []int{all.count("A"), all.count("B")}, all)
+			}
+		})
+	}
+}
+
+func TestKnownARuleRunsOnceThoughABadReleaseOvertakesAnother(t *testing.T) {
+	c, nodes := newCluster(), []string{"a", "b"}
+	for _, node := range nodes {
+		c.save(node, files{"p": "g:A1,B1,C1"})
+	}
+	c.save("b", files{"p": "g:A1", "q": "h:B1,C1"})
+	for _, node := range nodes {
+		c.save(node, files{"p": "g:A1,B1", "q": "", "r": "! C"})
+		c.evaluated(nodes)
+	}
+	all := c.evaluated(nodes)
+	known.Bug(t, "RR2", func(t known.T) { require.Equal(t, 1, all.count("C"), all) })
 }
 
 func TestANameIsAmongTheWordsOfABadFile(t *testing.T) {
