@@ -10,7 +10,7 @@ import (
 // K57. Each store in turn takes the lead, until they find that it is the burden.
 func TestDisksThatAreVerySlowOnlyInTheLeadStallNoWrite(t *testing.T) {
 	t.Parallel()
-	for seed := range uint64(4) {
+	worldOf := func(seed uint64) *world {
 		w := worldWithLongLogs(t, seed)
 		for _, s := range w.stores {
 			s.syncTime = func() time.Duration {
@@ -20,6 +20,11 @@ func TestDisksThatAreVerySlowOnlyInTheLeadStallNoWrite(t *testing.T) {
 				return time.Millisecond
 			}
 		}
+		return w
+	}
+	require.Less(t, worldOf(1).longestStall(45*time.Second), 5*time.Second, "with no query node that asks who leads")
+	for seed := range uint64(4) {
+		w := worldOf(seed)
 		w.keepAsking()
 		require.Less(t, w.longestStall(45*time.Second), 4*time.Second, "seed %d", seed)
 	}

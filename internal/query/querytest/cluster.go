@@ -62,6 +62,8 @@ type Cluster struct {
 	Skipper *root.Skipper
 	// Summarized has fragments skip shards by their summaries, which know only of what Load has stored.
 	Summarized bool
+	// Unsummarized are the shards that have no summary all the same.
+	Unsummarized topology.ShardSet
 	// Seal is what the feed reports as such. Load ignores it, as a backfill does.
 	Seal int64
 	// Delayed makes each reply take a time that follows from the seed. On a fake
@@ -319,7 +321,7 @@ func (c *Cluster) newRead(tenants tenant.Scope) *dispatch.Read {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		for shard, s := range c.summaries {
-			if s == nil {
+			if s == nil && !c.Unsummarized.Has(shard) {
 				c.summaries[shard] = c.keys[shard].Summary(0)
 			}
 		}

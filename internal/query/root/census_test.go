@@ -19,11 +19,19 @@ import (
 
 // One job's series come only after the censuses were taken.
 func TestSkippingShardsChangesNoByte(t *testing.T) {
+	t.Run("by censuses", func(t *testing.T) { testSkipping(t, false) })
+	t.Run("by censuses and summaries", func(t *testing.T) { testSkipping(t, true) })
+}
+
+func testSkipping(t *testing.T, summarized bool) {
 	some, skipped := 1+*worlds/6, 0
 	for seed := *firstWorld; seed < *firstWorld+some; seed++ {
 		g := newGenerator(seed + 1)
 		c := querytest.New(t, 16, seed)
-		c.Skipper, c.Summarized = root.NewSkipper(1), false
+		c.Skipper, c.Summarized = root.NewSkipper(1), summarized
+		for shard := range 9 { // A census is used only if summaries leave over half of the shards.
+			c.Unsummarized.Add(1 + shard)
+		}
 		skipped += askAsACrowd(t, g, c, g.views, func(s promql.Sample) bool { return s.Metric.Get("job") == "y" })
 	}
 	t.Log(skipped)
