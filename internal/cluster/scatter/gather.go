@@ -160,7 +160,7 @@ func (g *gather) end() {
 	g.requests.Close()
 	for _, a := range g.attempts {
 		if !a.over {
-			a.finish()
+			a.uncount() // It is not over, or its shards would be reported as lost.
 			a.call.Cancel()
 		}
 	}

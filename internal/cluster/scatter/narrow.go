@@ -77,6 +77,10 @@ func (g *gather) leastBusy(t *shardJob, usual int) int {
 // finish notes that an attempt's store no longer works on it.
 func (a *attempt) finish() {
 	a.over = true
+	a.uncount()
+}
+
+func (a *attempt) uncount() {
 	if a.counted != nil {
 		a.counted.Add(-1)
 		a.counted = nil
