@@ -245,6 +245,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Applied, report.Written, report.Summary = status.Applied, r.Written(), r.Summary().VersionAt(status.Applied)
 		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
 		report.ClockTrusted, report.DeletedAt, report.HAPending = r.ClockTrusted(), r.DeletedAt(), r.HAPending()
+		report.HasRows, report.GoneBack = r.Settings().HasRows, status.GoneBack
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

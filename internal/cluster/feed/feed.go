@@ -113,6 +113,9 @@ type Replica struct {
 	ClockTrusted    bool   // see Writes.TrustedClocks
 	HAPending       bool   // it has sweeps or parcels for a query node to carry out
 	SettingsVersion uint64 // of the settings that it goes by
+	// HasRows is that of those settings. GoneBack says that the shard has been restored or recovered, and has not compared its
+	// series with the others' since. It does that, and stops serving meanwhile, only once it knows of rows.
+	HasRows, GoneBack bool
 	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
 	// confirms it. GapEnd is the stamp at which the downtime ended.
 	Gap, GapEnd int64

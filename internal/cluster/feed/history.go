@@ -22,6 +22,7 @@ const (
 		"put back the stores' latest folders, or go back to the copy that one has set aside; or " + acceptTheLoss
 	loneFork = "it has been through a `fanout recover` or `restore` that this query node has never heard of, and one store's word is not enough for that: " +
 		"bring a second store of the shard into reach, or a query node that has used it"
+	unheardOfRows = "it has gone back to before the cluster had windows, and has yet to compare its series with the other shards'"
 )
 
 // vet returns a replica's report, or what is left of it if the replica must not be used.
@@ -120,6 +121,18 @@ func (w *Watcher) awaitsOwnStores(shard int) bool {
 	return w.shards[shard].history == 0 && slices.ContainsFunc(w.shards[shard].placed, func(s *store) bool {
 		return w.awaits(s) || s.problem == nil && slices.ContainsFunc(s.replicas, func(r Replica) bool { return r.Shard == shard && r.unproven })
 	})
+}
+
+// anyShardHasRows reports whether series may be anywhere but at their plain hash. The deciding shard's word is not enough, since it may have gone back.
+func (w *Watcher) anyShardHasRows() bool {
+	for _, s := range w.stores {
+		for i := range s.replicas {
+			if r := &s.replicas[i]; r.HasRows && r.History == w.shards[r.Shard].history {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // Holders names the stores that were last heard to have a shard, or should have it.

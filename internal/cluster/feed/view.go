@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -79,7 +80,8 @@ type Holder struct {
 	Store string
 	// Fit means alive and as fresh as any. Fit holders are equally good.
 	Fit bool
-	// Foreign means that it was last heard to have another log than the one that this node goes by. It must not be read.
+	// Foreign means that it was last heard to have another log than the one that this node goes by, or series that another
+	// shard may have too. It must not be read.
 	Foreign bool
 	Progress
 
@@ -177,6 +179,7 @@ func (w *Watcher) build(now time.Time) *View {
 	for shard := range layout.All() {
 		v.Shards[shard], room = room[:0:topology.Replicas], room[topology.Replicas:]
 	}
+	hasRows := sync.OnceValue(w.anyShardHasRows)
 	var skews []time.Duration
 	clocks := make([]int64, 0, len(w.stores))
 	for _, s := range w.stores {
@@ -203,6 +206,9 @@ func (w *Watcher) build(now time.Time) *View {
 			h.summary = w.shards[r.Shard].summaries.get(r.Summary)
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
+			if r.GoneBack && r.Serving && hasRows() {
+				h.Progress, h.Foreign, h.replicaProblem = Progress{}, true, unheardOfRows
+			}
 			h.Fit = alive && h.Serving && h.SafeTime+staleAfter >= w.shards[r.Shard].best.SafeTime
 			v.Shards[r.Shard], v.Ahead = append(v.Shards[r.Shard], h), max(v.Ahead, h.Ahead)
 		}

@@ -40,6 +40,7 @@ type Status struct {
 	Now       int64 // the shard's clock
 	// CatchingUp says that it would be Serving, had it not gone back. While Unconfirmed, it takes writes and answers no read. See catchup.go.
 	CatchingUp, Unconfirmed bool
+	GoneBack                bool // it has not caught up since, which it need not without rows
 	Policy
 	Hashes
 }

@@ -67,5 +67,5 @@ func (m *Machine) status(group replica.Status) Status {
 	case group.Serving && unconfirmed:
 		group.Risk = cmp.Or(group.Risk, whyUnconfirmed)
 	}
-	return Status{Status: group, CatchingUp: closed, Unconfirmed: unconfirmed, Seal: shown.seal, Hindsight: shown.seal - shown.final, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
+	return Status{Status: group, CatchingUp: closed, Unconfirmed: unconfirmed, GoneBack: shown.stage != Settled, Seal: shown.seal, Hindsight: shown.seal - shown.final, Settled: shown.settled, Hashes: shown.owned, Policy: *m.shownPolicy.Load()}
 }
