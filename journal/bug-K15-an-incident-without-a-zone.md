@@ -6,6 +6,6 @@
 
 **Cause.** Two zones of those machines have too few cores for that mix. Rules and writes should keep their times all the same (P34). On one machine they fall behind only once a query node is sent more reads than it can refuse.
 
-**Tried.** [853](853-what-holds-writes-up-under-a-flood-of-reads.md) has that trace, and two remedies that failed. Whether it is also the cause at full size needs those machines.
+**Tried.** [853](853-what-holds-writes-up-under-a-flood-of-reads.md) has that trace, and two remedies that failed. [At full size](890-windows-at-full-size.md), with windows, `day` lost no query and left senders 14 s behind. But one query node whose host took half of its cores held reads for up to 20 s.
 
 **Test.** `overload.TestKnownTheDayMixHoldsAtFullSizeWithoutAZone`. It needs `-full-load` and such a cluster, and has not been run on one.
