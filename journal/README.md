@@ -40,6 +40,7 @@ Add a line here for each new entry; a test checks that.
 | [820](820-let-the-leader-name-the-kin.md) | Let the leader find kin, and name one in its entry |
 | [821](821-keep-a-deleted-series-place.md) | Keep a deleted series' place while its tombstone matters |
 | [822](822-merge-doubles-before-serving.md) | After going back, raise an epoch and merge doubles before serving |
+| [823](823-shards-that-went-back-before-windows.md) | Let query nodes bridge the moment in which a restored shard learns of windows |
 | [002](002-one-raft-group-a-shard.md) | One Raft group a shard, one log a store, and a safe time for reads |
 | [003](003-seal-waits-for-every-shard.md) | The seal waits for every shard, and catches up gradually |
 | [009](009-ask-both-peers.md) | A replica that starts asks both peers how far it had got |

@@ -88,6 +88,12 @@ func (n *Node) catchUpIfLeading(id int) {
 	})
 }
 
+// isCatchingUp reports whether a replica would serve, had its shard not gone back.
+func (n *Node) isCatchingUp(id int) bool {
+	r := n.Shard(id)
+	return r != nil && r.Status().CatchingUp
+}
+
 func (n *Node) handleCatchUp(ctx context.Context, request []byte) ([]byte, error) {
 	var call shardpb.Call
 	if err := wire.Unmarshal(request, &call); err != nil {

@@ -93,6 +93,9 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 		if err == nil {
 			replicas, miss, err = n.vouchFor(job, s, replicas)
 		}
+		if err != nil && n.isCatchingUp(s.ID) { // It may hand series over, and the query node then waits as for a split.
+			miss = scatter.OtherRange
+		}
 		if err != nil {
 			result.Problem, result.Miss = err.Error(), max(result.Miss, miss)
 		}
@@ -137,7 +140,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 		}
 		switch {
 		case lost == nil && r.Samples().Contents() == v.contents:
-		case lost == nil && v.hasSplit(r.Status()):
+		case lost == nil && v.hasSplit(r.Status()), lost != nil && n.isCatchingUp(v.id):
 			return result, errSplit
 		default:
 			return result, failure.New(failure.Unavailable, "%s stopped serving shard %d during the query", n.config.Name, v.id)

@@ -22,6 +22,8 @@ const (
 	longestWait = 10 * time.Second
 	// electionWait is how long a query waits for a shard that has a quorum to move its safe time.
 	electionWait = 5 * time.Second
+	// rejoinWait is how long queries wait for a shard that compares its series with the others', from when this node first sees that.
+	rejoinWait = 8 * time.Second
 	// showsWithin is how soon a query demands a write that the feed has reported. It is longer than a
 	// cached step may stay stale, and shorter than the time that is promised.
 	showsWithin    = 4 * time.Second
@@ -58,7 +60,7 @@ func (w *Watcher) cover(ctx context.Context, mint, maxt, end int64, view func() 
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {
 			holders := v.Shards[shard]
-			return waited < longestWait && (w.awaited(holders, began, now) || v.awaitsSplit(shard, now)) || waited < electionWait && electing(holders, plain, now)
+			return waited < longestWait && (w.awaited(holders, began, now) || v.isSoonBack(shard, now)) || waited < electionWait && electing(holders, plain, now)
 		})
 		if len(missing) > 0 {
 			return nil, Demand{}, v.lost(missing, now)
@@ -112,11 +114,34 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 // lostIn returns the shards that no replica serves, and for which no report is worth waiting for.
 func (w *Watcher) lostIn(v *View, since, now time.Time) (lost []int) {
 	for shard, holders := range v.All() {
-		if !now.Before(lastLease(holders)) && !w.awaited(holders, since, now) && !v.awaitsSplit(shard, now) {
+		if !now.Before(lastLease(holders)) && !w.awaited(holders, since, now) && !v.isSoonBack(shard, now) {
 			lost = append(lost, shard)
 		}
 	}
 	return lost
+}
+
+// reviewRejoins tells a view that is being built which shards have just begun to compare their series with the others'.
+// Each that was ever restored or recovered does that when windows begin, and so in the midst of use.
+func (w *Watcher) reviewRejoins(v *View, now time.Time) {
+	for shard, holders := range v.All() {
+		record := &w.shards[shard]
+		if !slices.ContainsFunc(holders, func(h Holder) bool { return h.rejoins }) {
+			record.rejoinsSince = time.Time{}
+			continue
+		}
+		if record.rejoinsSince = cmp.Or(record.rejoinsSince, now); now.Sub(record.rejoinsSince) < rejoinWait {
+			v.rejoining.Add(shard)
+		}
+	}
+}
+
+// IsRejoining reports whether some shard has just begun that.
+func (v *View) IsRejoining() bool { return v.rejoining.Len() > 0 }
+
+// isSoonBack reports whether a shard that no replica vouches for is likely to have one in a moment.
+func (v *View) isSoonBack(shard int, now time.Time) bool {
+	return v.rejoining.Has(shard) || v.awaitsSplit(shard, now)
 }
 
 // awaitView sleeps until the view is worth another look, and reports whether ctx has lasted. Thousands

@@ -22,6 +22,8 @@ type shardRecord struct {
 	splitAt   int64 // the stamp of the last split in which it had a part
 	splitting bool  // that was within splitTime, and it has had no quorum of fit replicas since
 
+	rejoinsSince time.Time // when a view first had a holder that rejoins; zero if the last had none
+
 	// These name the log that the node goes by, and that best and seal are about.
 	timeline      Timeline
 	history, root uint64 // as in a Replica

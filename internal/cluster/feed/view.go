@@ -63,6 +63,7 @@ type View struct {
 	historyOf   []uint64          // by shard
 	oldSeals    []int             // the shards of which sealIsOld
 	splitting   topology.ShardSet // see shardRecord
+	rejoining   topology.ShardSet // see reviewRejoins
 	pin         *Pin
 	leased      time.Time // until then, each shard has a replica that serves
 	weakest     Holder    // has no more than any of pinnedBy
@@ -87,6 +88,7 @@ type Holder struct {
 
 	leads          bool
 	outvoted       bool
+	rejoins        bool // its store is alive, and it has yet to compare its series with the other shards'
 	doubted        bool // see Watcher.Doubts
 	rank           uint64
 	leased         time.Time        // Progress counts until then
@@ -206,6 +208,7 @@ func (w *Watcher) build(now time.Time) *View {
 			h.summary = w.shards[r.Shard].summaries.get(r.Summary)
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
+			h.rejoins = alive && r.GoneBack && hasRows()
 			if r.GoneBack && r.Serving && hasRows() {
 				h.Progress, h.Foreign, h.replicaProblem = Progress{}, true, unheardOfRows
 			}
@@ -246,6 +249,7 @@ func (w *Watcher) build(now time.Time) *View {
 		v.HiddenBefore = v.Uneven.Before
 	}
 	w.reviewSplits(v)
+	w.reviewRejoins(v, now)
 	w.pinView(v, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.compared = true

@@ -27,7 +27,7 @@ const (
 	NoMiss     Miss = iota
 	Forgotten       // the replica no longer knows which samples came after the pin
 	NotReached      // it has not applied the log that far
-	OtherRange      // it has other hashes than were asked for, because of a split
+	OtherRange      // it has other hashes than were asked for, because of a split, or is comparing its series with other shards
 	misses
 )
 

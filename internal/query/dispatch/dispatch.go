@@ -210,13 +210,13 @@ func (r *Read) scatter(ctx context.Context, job scatter.Job) (scatter.Result, er
 	}
 }
 
-// scatterAcrossSplits runs a job by the newest view, and again if a split has kept some shard from answering.
+// scatterAcrossSplits runs a job by the newest view, and again if a split or a comparison of series has kept some shard from answering.
 func (r *Read) scatterAcrossSplits(ctx context.Context, job scatter.Job) (scatter.Result, error) {
 	for splits := 0; ; splits++ {
 		view := r.config.View()
 		result, err := r.config.Scatterer.Run(ctx, job, view, r.Account)
 		r.charge(result.Cost)
-		again := failure.KindOf(err) == failure.Unavailable && view.IsSplitting()
+		again := failure.KindOf(err) == failure.Unavailable && (view.IsSplitting() || view.IsRejoining())
 		if missed, ok := errors.AsType[scatter.PinMissed](err); ok {
 			again = missed.Miss == scatter.OtherRange && job.Pins == nil // Only the query can take another pin.
 		}
