@@ -503,6 +503,7 @@ Where one is mended in part, its entry says what remains.
 | [K41](bug-K41-two-senders-of-one-series-give-wrong-rates.md) | Two senders of one series give wrong rates |
 | [K42](bug-K42-status-tsdb-estimates-large-counts.md) | `status/tsdb` estimates large counts |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
+| [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md) | All disks of a shard go back across the end of a series that it had not told of |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |

@@ -8,14 +8,18 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/placement/placementpb"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A hashed cluster is a placed one that has yet to have windows, with a query node's feed.
@@ -127,5 +131,83 @@ func TestAClusterThatGoesBackToBeforeWindowsIsRead(t *testing.T) {
 		c.node.replaceAll(restore)
 		require.False(t, c.node.feed.Settings().HasRows)
 		require.Equal(t, 1, c.seriesRead())
+	})
+}
+
+func TestAShardNoticesThatAllItsDisksLackAnExpiry(t *testing.T) {
+	for name, test := range map[string]struct {
+		from, to int
+		stores   []int
+	}{"an ordinary one": {4, 1, highStores}, "the deciding one": {0, 4, lowStores}, "one on its stores": {2, 4, lowStores}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, key := startHashed(t), pod("a", 1)
+				now := func() int64 { return (time.Now().UnixMilli() - longAgo) &^ 1 }
+				c.beginWindows()
+				c.node.settle()
+				c.moveTo(test.from)
+				c.load(key, 2)
+				c.moveTo(test.to)
+				c.node.shortenRetention()
+				old := c.copyFolders(test.stores...)
+				c.node.feed.Close()
+				for range 2 { // A longer gap would expire nothing.
+					c.node.replaceAll(func(i int) string {
+						if i == 0 {
+							time.Sleep(13 * time.Hour)
+						}
+						return c.Stores[i].Folder
+					})
+				}
+				c.node.restartFeed()
+				c.node.settle()
+				require.Zero(t, c.owner(first(test.from).First).Samples().Stats().Series)
+				begun := now()
+				c.load(key, begun)
+
+				c.node.feed.Close()
+				(&scraped{loaded: c.loaded}).replaceDisks(old, test.stores...)
+				c.awaitReads()
+				later := now()
+				c.load(key, later)
+				require.Equal(t, map[string][]int64{string(key): {begun, later}}, c.stored())
+			})
+		})
+	}
+}
+
+func TestKnownAShardNoticesThatAllItsDisksLackADeletionThatItNeverToldOf(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, key := startPlaced(t), pod("a", 1)
+		c.moveTo(4)
+		c.load(key, 2)
+		c.moveTo(1)
+		old := c.copyFolders(highStores...)
+		row, _ := c.owner(0).Table().Row(apiKey)
+		stop := func(stores []int) {
+			for _, i := range stores {
+				c.Stores[i].Stop()
+			}
+		}
+		stop(lowStores)
+		all := shard.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "api")}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
+		_, err := c.owner(first(4).First).Delete(t.Context(), first(4), all, math.MaxUint32, nil)
+		require.NoError(t, err)
+
+		// A query node has heard from shard 4 that the series is absent, and sends it once shard 1 is back.
+		stop(highStores)
+		(&scraped{loaded: c.loaded}).replaceDisks(func(i int) string { return c.Stores[i].Folder }, lowStores...)
+		var batch write.RecordWriter
+		batch.Write(&write.Record{Labels: key, T: longAgo + 4, F: 4})
+		to, p := c.owner(first(1).First), &write.Placement{Rows: []*placementpb.Row{row.Proto()}, Insists: []*placementpb.ID{apiKey.Proto()}}
+		receipt, err := to.Write(t.Context(), batch.B, write.Origin{Backfill: true, After: to.Status().SafeTime, Range: to.Range(), Placement: p})
+		require.NoError(t, err)
+		require.Empty(t, receipt.Refusals)
+
+		(&scraped{loaded: c.loaded}).replaceDisks(old, highStores...)
+		time.Sleep(10 * time.Second)
+		require.Len(t, c.storedOn(0), 1)
+		revived := c.storedOn(3)
+		known.Bug(t, "KP1", func(t known.T) { require.Empty(t, revived) })
 	})
 }

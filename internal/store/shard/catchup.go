@@ -25,7 +25,8 @@ import (
 //     some, it hands its own series over to that shard, and then drops them: see handover.go.
 //
 // A shard whose folders are all replaced by older ones, as when a restore is undone, cannot tell by itself. So it tells its
-// *keepers* of each new history and each deletion. After all its replicas have restarted, it answers no read until it has asked them.
+// *keepers* of each new history, each deletion and each step of expiry. After all its replicas have restarted,
+// it answers no read until it has asked them.
 
 // A Cluster is how a leader reaches the other shards.
 type Cluster interface {
@@ -49,7 +50,7 @@ func (r *Replica) MustCatchUp() bool { return r.machine.mustCatchUp() }
 
 func (m *Machine) mustCatchUp() bool {
 	shown := m.shown.Load()
-	return shown.closed || shown.usesRows && (!m.confirmed.Load() || m.toldDeletion.Load() != m.latestDeletion())
+	return shown.closed || shown.usesRows && (!m.confirmed.Load() || !m.hasTold(m.removals()))
 }
 
 // CatchingUp returns nil unless the shard has gone back, and has yet to catch up.
@@ -66,7 +67,7 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		return errors.New("the replica does not lead yet")
 	}
 	c := &catcher{Replica: r, Cluster: cluster, began: r.machine.shown.Load(), layout: topology.FirstLayout(cluster.FirstShards())}
-	c.own = progress{c.began.recovery, r.machine.latestDeletion()}
+	c.own = progress{c.began.recovery, r.machine.removals()}
 	if c.began.stage == Settled && !r.machine.confirmed.Load() {
 		if err := c.check(ctx); err != nil {
 			return err
@@ -95,7 +96,7 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		}
 		r.machine.config.Logger.Info("the shard has caught up with the placement of series", "seriesHandedOver", c.handedOver)
 	}
-	if r.machine.toldDeletion.Load() == c.own.deletedAt {
+	if r.machine.hasTold(c.own.removals) {
 		return nil
 	}
 	err := c.everyKeeper(func(shard int) error {
@@ -103,7 +104,7 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		return err
 	})
 	if err == nil {
-		r.machine.toldDeletion.Store(c.own.deletedAt)
+		r.machine.told.Store(new(c.own.removals))
 	}
 	return err
 }
@@ -165,18 +166,18 @@ func (c *catcher) everyKeeper(do func(shard int) error) error {
 	return do(settings.DecidingShard)
 }
 
-// check has the shard catch up if a keeper has heard of a history or a deletion that the shard knows nothing of.
+// check has the shard catch up if a keeper has heard of a history, a deletion or an expiry that the shard knows nothing of.
 func (c *catcher) check(ctx context.Context) error {
 	errGoneBack := errors.New("the shard has gone back")
 	var untold atomic.Bool
 	err := c.everyKeeper(func(shard int) error {
 		answer, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Check{}})
-		switch heard := answer.GetHeard(); {
+		switch heard := progressOf(answer.GetHeard()); {
 		case err != nil:
 			return err
-		case heard != nil && (heard.Recovery != c.own.recovery || heard.DeletedAt > c.own.deletedAt), c.ID == settings.DecidingShard && c.hasForgotten(answer):
+		case answer.Heard != nil && (heard.recovery != c.own.recovery || heard.exceed(c.own.removals)), c.ID == settings.DecidingShard && c.hasForgotten(answer):
 			return errGoneBack
-		case heard.GetDeletedAt() < c.own.deletedAt:
+		case c.own.exceed(heard.removals):
 			untold.Store(true)
 		}
 		return nil
@@ -185,7 +186,7 @@ func (c *catcher) check(ctx context.Context) error {
 	case err == errGoneBack:
 		return c.step(ctx, &shardpb.Step{Doubt: true})
 	case err == nil && !untold.Load():
-		c.machine.toldDeletion.Store(c.own.deletedAt)
+		c.machine.told.Store(new(c.own.removals))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -58,12 +59,33 @@ type standing struct {
 
 // A progress is what a shard leaves with others, so that it can tell if all its disks have gone back.
 type progress struct {
-	recovery  uint64
-	deletedAt int64 // see Machine.latestDeletion
+	recovery uint64
+	removals
+}
+
+// removals say how far a shard has got in ending series, which may then begin on another.
+type removals struct {
+	deletedAt     int64 // see Machine.latestDeletion
+	expiredBefore int64 // see expiry.lacksBefore; 0 if that is earlier
+}
+
+func (m *Machine) removals() removals {
+	return removals{m.latestDeletion(), max(m.shownPolicy.Load().LacksBefore, 0)}
+}
+
+// hasTold reports whether this replica knows the shard's keepers to have heard of just these.
+func (m *Machine) hasTold(r removals) bool { return *cmp.Or(m.told.Load(), &removals{}) == r }
+
+func (r removals) exceed(other removals) bool {
+	return r.deletedAt > other.deletedAt || r.expiredBefore > other.expiredBefore
+}
+
+func progressOf(p *shardpb.Progress) progress {
+	return progress{p.GetRecovery(), removals{p.GetDeletedAt(), p.GetExpiredBefore()}}
 }
 
 func (p progress) proto(shard int) *shardpb.Progress {
-	return &shardpb.Progress{Shard: uint32(shard), Recovery: p.recovery, DeletedAt: p.deletedAt}
+	return &shardpb.Progress{Shard: uint32(shard), Recovery: p.recovery, DeletedAt: p.deletedAt, ExpiredBefore: p.expiredBefore}
 }
 
 // latestDeletion returns the stamp of the shard's last deletion. The deciding shard also counts those that it has
@@ -78,7 +100,7 @@ func (m *Machine) latestDeletion() int64 {
 }
 
 func (s *standing) hear(p *shardpb.Progress) {
-	s.heard[int(p.Shard)], s.heardDeletion = progress{p.Recovery, p.DeletedAt}, max(s.heardDeletion, p.DeletedAt)
+	s.heard[int(p.Shard)], s.heardDeletion = progressOf(p), max(s.heardDeletion, p.DeletedAt)
 }
 
 func (s *standing) stageIn(recovery uint64) Stage {

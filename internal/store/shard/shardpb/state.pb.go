@@ -514,6 +514,7 @@ type Progress struct {
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	DeletedAt     int64                  `protobuf:"varint,3,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	ExpiredBefore int64                  `protobuf:"varint,4,opt,name=expired_before,json=expiredBefore,proto3" json:"expired_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -565,6 +566,13 @@ func (x *Progress) GetRecovery() uint64 {
 func (x *Progress) GetDeletedAt() int64 {
 	if x != nil {
 		return x.DeletedAt
+	}
+	return 0
+}
+
+func (x *Progress) GetExpiredBefore() int64 {
+	if x != nil {
+		return x.ExpiredBefore
 	}
 	return 0
 }
@@ -1768,12 +1776,13 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
 	"written_at\x18\x03 \x01(\x04R\twrittenAt\x12,\n" +
 	"\x05heard\x18\x04 \x03(\v2\x16.fanout.shard.ProgressR\x05heard\x12%\n" +
-	"\x0eheard_deletion\x18\x05 \x01(\x03R\rheardDeletion\"[\n" +
+	"\x0eheard_deletion\x18\x05 \x01(\x03R\rheardDeletion\"\x82\x01\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x03 \x01(\x03R\tdeletedAt\"P\n" +
+	"deleted_at\x18\x03 \x01(\x03R\tdeletedAt\x12%\n" +
+	"\x0eexpired_before\x18\x04 \x01(\x03R\rexpiredBefore\"P\n" +
 	"\n" +
 	"Tombstones\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
