@@ -30,6 +30,8 @@ Add a line here for each new entry; a test checks that.
 | [882](882-let-a-read-say-what-is-settled.md) | Let a read say how far back a sample can change it |
 | [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
 | [890](890-windows-at-full-size.md) | Windows at full size |
+| [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
+| [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series (open) |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
 | [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |
