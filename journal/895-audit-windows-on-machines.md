@@ -54,7 +54,7 @@ With 9 stores, eight ways to restart whole triples gave the same statuses with w
 - In the restore on one machine, it took a change of sender after exactly 10 s for a mix. The code allows that spacing, so the checker was corrected before the run on machines.
   It also reported a resend of a deleted series. The restore had taken that series away before the deletion, so there was no tombstone.
 - The witness did not make its last reads, since its topology file still had version 1. They were made three minutes later and added to its record. The judge was told that HA senders wrote.
-- The judge found the seal 26 s later than P20 allows in those last reads, and in no others. They came 32 s after a further cut of two zones, with no sender running, and the seal stood where that cut had begun. That was not traced.
+- The judge found the seal 26 s later than P20 allows in those last reads, and in no others. They came 32 s after a further cut of two zones, with no sender running, and the seal stood where that cut had begun. The judge had not been told of that cut. Once it was, it found no violation in the same record.
 
 ## Not tried
 
