@@ -30,6 +30,7 @@ Add a line here for each new entry; a test checks that.
 | [882](882-let-a-read-say-what-is-settled.md) | Let a read say how far back a sample can change it |
 | [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
 | [890](890-windows-at-full-size.md) | Windows at full size |
+| [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
 | [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series (open) |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
