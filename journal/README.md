@@ -382,6 +382,7 @@ Add a line here for each new entry; a test checks that.
 | [805](805-a-second-reading-of-changed-tests.md) | A second reading of the promises and tests that changed since 0.3.0 |
 | [795](795-trying-to-break-ha-pairs.md) | Trying to break HA pairs on a real cluster |
 | [896](896-a-second-reading-of-the-growth-work.md) | A second reading of the record, the changed tests and the promises |
+| [900](900-export.md) | `fanout export` writes blocks from remote read |
 | [806](806-the-words-of-a-bad-file.md) | The words of a bad file delay other texts |
 | [807](807-texts-that-exchange-rules-change-together.md) | Texts that exchange rules change together |
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |

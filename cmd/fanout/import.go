@@ -33,7 +33,7 @@ type importFlags struct {
 
 func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	f := importFlags{fromHeader: http.Header{}}
-	f.Config = importer.Config{Since: math.MinInt64, Until: math.MaxInt64, Labels: map[string]string{}, Logger: slog.Default(), Progress: progressBar()}
+	f.Config = importer.Config{Since: math.MinInt64, Until: math.MaxInt64, Labels: map[string]string{}, Logger: slog.Default(), Progress: progressBar("importing")}
 	cmd.Arg("place", "A TSDB block, a folder of them, a stopped Prometheus's data folder, or the bucket of Thanos, Cortex or Mimir. "+placeHelp).StringsVar(&f.places)
 	cmd.Flag("from", "A server to copy from by remote read, in place of blocks: Prometheus, Mimir, another Fanout, or any other.").PlaceHolder("SOURCE_URL").SetValue(parsed(&f.from, typed.URL))
 	cmd.Flag("from.header", "A header for --from, such as 'X-Scope-OrgID: team-a'. May be repeated.").PlaceHolder("'NAME: VALUE'").SetValue(each(f.addHeader))
@@ -78,25 +78,25 @@ func (f *importFlags) check() error {
 }
 
 // progressBar returns a function that shows a share of the work, from its first call on.
-func progressBar() func(share float64) {
+func progressBar(doing string) func(share float64) {
 	if !term.IsTerminal(int(os.Stderr.Fd())) {
-		return progressLines()
+		return progressLines(doing)
 	}
 	const steps = 10_000
 	bar := sync.OnceValue(func() *progressbar.ProgressBar {
 		return progressbar.NewOptions(steps, progressbar.OptionSetWriter(os.Stderr), progressbar.OptionThrottle(time.Second/4),
 			progressbar.OptionOnCompletion(func() { fmt.Fprintln(os.Stderr) }))
 	})
-	return func(share float64) { _ = bar().Set(int(share * steps)) } // The import matters more than its picture.
+	return func(share float64) { _ = bar().Set(int(share * steps)) } // The work matters more than its picture.
 }
 
 // progressLines is progressBar for a log, which gets a line every ten seconds, and one at the end.
-func progressLines() func(share float64) {
+func progressLines(doing string) func(share float64) {
 	logged := time.Now()
 	return func(share float64) {
 		if share == 1 || time.Since(logged) >= 10*time.Second {
 			logged = time.Now()
-			slog.Info("importing", "done", fmt.Sprint(int(share*100), "%"))
+			slog.Info(doing, "done", fmt.Sprint(int(share*100), "%"))
 		}
 	}
 }

@@ -47,6 +47,7 @@ var commands = []struct {
 	{"backup", "Copy a running cluster to a folder or a bucket. Only new files are copied.", backupCommand},
 	{"restore", "Make a cluster's folder, or one store's, from a backup.", restoreCommand},
 	{"import", "Copy history in: from the blocks of Prometheus, Thanos, Cortex or Mimir, or from a server by remote read.", importCommand},
+	{"export", "Copy history out, as blocks that Prometheus opens.", exportCommand},
 }
 
 func main() {

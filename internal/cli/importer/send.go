@@ -12,7 +12,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cenkalti/backoff/v5"
 	"github.com/klauspost/compress/s2"
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -144,19 +143,7 @@ func (r *run) send(ctx context.Context, body []byte) (int64, error) {
 
 // retry makes a request again, unless it would fail in the same way.
 func (r *run) retry(ctx context.Context, request func() error) error {
-	pauses := backoff.NewExponentialBackOff()
-	pauses.InitialInterval, pauses.MaxInterval = 100*time.Millisecond, 10*time.Second
-	_, err := backoff.Retry(ctx, func() (any, error) {
-		err := request()
-		status, answered := errors.AsType[*client.StatusError](err)
-		refused := answered && status.Code/100 == 4 && status.Code != http.StatusTooManyRequests
-		if refused || errors.Is(err, client.ErrNotAQueryNode) || errors.Is(err, remoteread.ErrTooLarge) {
-			return nil, backoff.Permanent(err)
-		}
-		return nil, err
-	}, backoff.WithBackOff(pauses), backoff.WithMaxElapsedTime(patience),
-		backoff.WithNotify(func(err error, _ time.Duration) { r.Logger.Warn("trying again", "reason", err) }))
-	return err
+	return client.Retry(ctx, r.Logger, patience, request, remoteread.ErrTooLarge)
 }
 
 // countRefused counts a reply's refused samples, or returns 0 if any was refused for another reason than these.

@@ -203,6 +203,12 @@ func readFrames(r *bufio.Reader, room int) (all reply, err error) {
 	}
 }
 
+// A Chunked series came in chunks, and still has them.
+type Chunked struct {
+	storage.Series
+	Chunks []prompb.Chunk
+}
+
 func fromChunks(name labels.Labels, encoded []prompb.Chunk) (_ storage.Series, err error) {
 	chunks := make([]chunkenc.Iterable, len(encoded))
 	for i, c := range encoded {
@@ -213,9 +219,9 @@ func fromChunks(name labels.Labels, encoded []prompb.Chunk) (_ storage.Series, e
 			return nil, fmt.Errorf("a chunk of %s: %w", name, err)
 		}
 	}
-	return &storage.SeriesEntry{Lset: name, SampleIteratorFn: func(it chunkenc.Iterator) chunkenc.Iterator {
+	return Chunked{&storage.SeriesEntry{Lset: name, SampleIteratorFn: func(it chunkenc.Iterator) chunkenc.Iterator {
 		return storage.ChainSampleIteratorFromIterables(it, chunks) // Chunks may overlap.
-	}}, nil
+	}}, encoded}, nil
 }
 
 // samplesGrowth is about how much more memory plain samples take once they are decoded.
