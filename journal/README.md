@@ -147,6 +147,7 @@ Add a line here for each new entry; a test checks that.
 | | Being right |
 | --- | --- |
 | [005](005-sum-exactly.md) | Sum exactly, so that order cannot reach the result |
+| [950](950-keep-the-cache-across-builds.md) | Keep the cache across builds, and test what a release says it has changed |
 | [170](170-round-alike-on-arm64.md) | Build arm64 to round as amd64 does |
 | [171](171-run-each-test-as-a-process.md) | Run each test as a process, and give it cores by what it uses |
 | [337](337-fill-the-idle-cores-of-a-test-run.md) | Fill the idle cores of a test run |

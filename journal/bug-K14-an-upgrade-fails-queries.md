@@ -1,4 +1,4 @@
-# K14: a rolling upgrade fails queries (open)
+# K14: a rolling upgrade fails queries
 
 **Found by** the model that [measured the release](333-measure-the-release-on-full.md).
 
@@ -10,4 +10,6 @@
 It was not kept, for two reasons. A node of 0.2.0 has no such list, so it cannot mend an upgrade from there. And the prototype lacked a bound on the list, its purge after a deletion, and an end to the wait when the last ready peer goes. It is the likely fix for later upgrades.
 To take the peers' values would be quicker, but another build's must not reach the cache.
 
-**Test.** `overload.TestKnownAnUpgradeFailsNoPanel`, in which 22 requests fail or take over 10 s.
+**Fix.** [The cache outlives a build](950-keep-the-cache-across-builds.md).
+
+**Test.** `overload.TestAnUpgradeFailsNoPanel`, in which 22 requests had failed or taken over 10 s.

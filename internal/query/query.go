@@ -431,9 +431,9 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 }
 
 // PersistCache fills the cache from dir, and then keeps a copy of it there until ctx ends.
-// Only the same program, as build names it, uses that copy: another might compute other bytes.
+// Another build takes from that copy the entries that it would compute alike.
 func (n *Node) PersistCache(ctx context.Context, dir, build string, log *slog.Logger) {
-	n.cache.Persist(ctx, dir, n.config.Topology.Cluster+" "+build, n.View, log)
+	n.cache.Persist(ctx, dir, cache.Origin{Cluster: n.config.Topology.Cluster, Build: build}, n.View, log)
 }
 
 // PurgeCache is cache.Cache.Purge.

@@ -8,6 +8,8 @@ package overload
 import (
 	"context"
 	"fmt"
+	"log/slog"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -106,7 +108,17 @@ func (l *load) startQueryNode(n topology.Node, layout *topology.Topology, networ
 	leave := join(l.t, n, layout, network, func(server *transport.Server, peers *transport.Peers) {
 		node = query.New(query.Config{Name: n.Name, Topology: layout, Peers: peers, Server: server, CacheBytes: 1 << 30, Timeout: 2 * time.Minute, Now: time.Now})
 	})
-	stop := sync.OnceFunc(node.Close)
+	running, cancel := context.WithCancel(context.Background())
+	var persisting sync.WaitGroup
+	if l.folder != "" {
+		dir, build := filepath.Join(l.folder, n.Name), fmt.Sprint("build-", len(l.upgrades))
+		persisting.Go(func() { node.PersistCache(running, dir, build, slog.New(slog.DiscardHandler)) })
+	}
+	stop := sync.OnceFunc(func() {
+		cancel()
+		persisting.Wait()
+		node.Close()
+	})
 	l.t.Cleanup(stop)
 	l.upgrades = append(l.upgrades, func() *query.Node {
 		stop()

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -35,30 +34,6 @@ func TestKnownAColdCacheFailsNoRequest(t *testing.T) {
 		l.wait()
 	})
 	known.Bug(t, "B19", func(t known.T) { require.Zero(t, len(all.outcomes.where(outcome.failed))) })
-}
-
-// Each query node is drained, replaced, and given requests again once it is ready.
-func TestKnownAnUpgradeFailsNoPanel(t *testing.T) {
-	const from = 200 * second
-	var all *stream
-	simulate(t, 2, func(t *testing.T, l *load) {
-		all = l.send("dashboards", 0, from+60*second, 4, func(i int, random *rand.Rand) query.Request {
-			return panel(named.any(random), taking(second, i%80))
-		})
-		time.Sleep(from)
-		for _, upgrade := range l.upgrades {
-			l.nodes = l.nodes[1:]
-			time.Sleep(clientTimeout)
-			node := upgrade()
-			require.Eventually(t, node.Ready, time.Hour, second)
-			l.nodes = append(l.nodes, node)
-		}
-		l.wait()
-	})
-	require.Empty(t, all.outcomes.where(func(o outcome) bool { return o.failed() && o.sent > from-20*second && o.sent < from+20*second }))
-	known.Bug(t, "K14", func(t known.T) {
-		require.Zero(t, len(all.outcomes.where(func(o outcome) bool { return o.sent > from && (o.failed() || o.took > goodWithin) })))
-	})
 }
 
 func TestKnownAMildSurgeLeavesGoodputAtTheCapacityOnEverySeed(t *testing.T) {

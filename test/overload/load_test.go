@@ -47,8 +47,10 @@ type load struct {
 	clients sync.WaitGroup
 	// uncharged counts the queries that have yet to be charged, as each must be once in the end.
 	uncharged atomic.Int64
-	// upgrades replace each query node by one with an empty cache.
+	// upgrades replace each query node by one of another build.
 	upgrades []func() *query.Node
+	// folder, unless it is empty, keeps the caches of the nodes that start from now on.
+	folder string
 }
 
 // A stream is requests of one kind, and what became of them.

@@ -66,3 +66,31 @@ func TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer(t *testing.T) {
 		require.Equal(t, before, answers("query-1"), "after %s", node)
 	}
 }
+
+func TestAnUpgradeFromTheLastReleaseKeepsTheCache(t *testing.T) {
+	t.Parallel()
+	const steps = 100
+	c, start := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), "--stores=3", "--queries=1"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
+	c.Backfill(harness.Series(start, time.Minute, steps, func(i int) float64 { return float64(i*i) / 7 }, "requests_total")).OK()
+	ask := func(client harness.Client) (r harness.Response) {
+		harness.Eventually(t, func() error {
+			r = client.WithParam("stats", "all").QueryRange("sum(rate(requests_total[5m]))", start, start.Add((steps-1)*time.Minute), time.Minute)
+			return r.Err()
+		})
+		return r
+	}
+	// The first entry may rest on reports from before the backfill, and so be spoilt by it after a restart.
+	harness.Eventually(t, func() error {
+		ask(c.Via("query-0"))
+		time.Sleep(2 * time.Second) // The files are written each second.
+		replace(c, harness.LastRelease(t), "query-0")
+		if cached := ask(c.Via("query-0")).Stats().CachedSteps; cached != steps {
+			return fmt.Errorf("the last release has kept %d steps", cached)
+		}
+		return nil
+	})
+	replace(c, harness.Program("fanout-quick"), "query-0")
+	kept := ask(c.Via("query-0"))
+	require.EqualValues(t, steps, kept.Stats().CachedSteps)
+	require.Equal(t, ask(c.Via("query-0").Uncached()).Result(), kept.Result())
+}

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
@@ -14,7 +15,8 @@ import (
 // annotation that some query has over some samples, and with each upgrade of Prometheus.
 //
 // An answer comes wholly from one evaluator, that of the query node which was asked. So a
-// store declines a fragment for which its own evaluator might give another result.
+// store declines a fragment for which its own evaluator might give another result,
+// and a query node drops those cached values of an earlier build.
 const EvaluatorVersion = 8
 
 // changedOnly lists, for an evaluator version, the only functions, aggregations and binary operators whose results differ from
@@ -29,11 +31,24 @@ func (p *Program) unchangedSince() int {
 	if p.Root == nil { // nothing is evaluated
 		return 0
 	}
+	return unchangedSince(p.uses)
+}
+
+func unchangedSince(uses func(operators []string) bool) int {
 	v := EvaluatorVersion
-	for changedOnly[v] != nil && !p.uses(changedOnly[v]) {
+	for changedOnly[v] != nil && !uses(changedOnly[v]) {
 		v--
 	}
 	return v
+}
+
+// Agrees reports whether a version of the evaluator is known to give this one's values for an expression.
+// An operator's name counts anywhere in the text, which can only make it say no too often.
+func Agrees(evaluator int, expression string) bool {
+	mentions := func(operators []string) bool {
+		return slices.ContainsFunc(operators, func(name string) bool { return strings.Contains(expression, name) })
+	}
+	return unchangedSince(mentions) <= evaluator && evaluator <= EvaluatorVersion
 }
 
 func (p *Program) uses(operators []string) (found bool) {

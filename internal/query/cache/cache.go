@@ -80,12 +80,15 @@ func (r Reader) judging() Reader {
 	return r
 }
 
+// tenantsMark begins the keys of a reader that has tenants.
+const tenantsMark = "#tenants "
+
 // own returns the text of a key among those of the reader's tenants.
 func (r *Reader) own(text string) string {
 	if r.Tenants.IsZero() {
 		return text
 	}
-	return "#tenants " + r.Tenants.Key() + " " + text
+	return tenantsMark + r.Tenants.Key() + " " + text
 }
 
 // hasPin reports whether a watermark is known to be that of the reader's pin.

@@ -45,9 +45,10 @@ const (
 // No file is kept that has steps from before the last deletion of series, since it may have their labels.
 type folder struct {
 	*Cache
-	dir, origin string
-	view        func() *feed.View // the newest
-	files       map[entryKey]file
+	dir    string
+	origin Origin
+	view   func() *feed.View // the newest
+	files  map[entryKey]file
 }
 
 type file struct {
@@ -66,9 +67,8 @@ func fileOf(name string, t *entry) file {
 
 func (f file) predates(deletedAt int64) bool { return deletedAt != 0 && f.asOf <= deletedAt }
 
-// Persist loads the entries in dir, and then keeps dir up to date until ctx ends. origin must name all
-// that gives a key its meaning: the cluster and the program. Files of another origin or evaluator are deleted.
-func (c *Cache) Persist(ctx context.Context, dir, origin string, view func() *feed.View, log *slog.Logger) {
+// Persist loads the entries in dir, and then keeps dir up to date until ctx ends. It deletes the files that origin cannot inherit.
+func (c *Cache) Persist(ctx context.Context, dir string, origin Origin, view func() *feed.View, log *slog.Logger) {
 	f := &folder{c, dir, origin, view, map[entryKey]file{}}
 	heard, loaded := c.beginLoading()
 	defer loaded()
@@ -261,7 +261,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	e := wire.Encoder{B: make([]byte, 0, t.size)}
 	e.Byte(fileFormat)
 	e.Int(plan.EvaluatorVersion)
-	e.String(f.origin)
+	e.String(f.origin.String())
 	v.Frontier.Ends().Encode(&e)
 	e.String(key.text)
 	e.Varint(int64(t.cost))
@@ -295,13 +295,17 @@ func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _
 		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
 	}
 	d := wire.NewDecoder(content[:end])
-	if d.Byte() != fileFormat || d.Int() != plan.EvaluatorVersion || d.String() != f.origin {
+	if d.Byte() != fileFormat {
 		return entryKey{}, nil, nil, wire.ErrMalformed
 	}
+	evaluator, writer := d.Int(), d.String()
 	ends = feed.DecodeEnds(d)
 	text, t := d.String(), &entry{onDisk: true, cost: time.Duration(d.Varint()), basis: basis{hiddenBefore: d.Varint()}, table: steps.DecodeTable(d)}
 	for range d.Count() {
 		t.extents = append(t.extents, extent{steps.DecodeGrid(d), Version{asOf: d.Varint()}})
 	}
-	return entryKeyOf(text, t.table.Grid), t, ends, d.Finish()
+	if err := d.Finish(); err != nil || !f.origin.inherits(writer, evaluator, text, t.table) {
+		return entryKey{}, nil, nil, cmp.Or(err, errOtherOrigin)
+	}
+	return entryKeyOf(text, t.table.Grid), t, ends, nil
 }

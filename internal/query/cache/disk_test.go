@@ -24,7 +24,11 @@ import (
 )
 
 // restart gives the world a new cache, which has only what it finds in dir.
-func (w *world) restart(dir, origin string) *folder {
+func (w *world) restart(dir, cluster string) *folder {
+	return w.restartAs(dir, Origin{Cluster: cluster})
+}
+
+func (w *world) restartAs(dir string, origin Origin) *folder {
 	w.Cache = New(w.limit, time.Hour, nil)
 	f := &folder{w.Cache, dir, origin, w.view, map[entryKey]file{}}
 	f.load(context.Background())
@@ -63,7 +67,7 @@ func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
 			require.NoError(t, f.save(t.Context()))
 
 			w.Cache = New(w.limit, time.Hour, nil)
-			f = &folder{w.Cache, dir, "ours", w.view, map[entryKey]file{}}
+			f = &folder{w.Cache, dir, Origin{Cluster: "ours"}, w.view, map[entryKey]file{}}
 			heard, loaded := w.beginLoading()
 			heard()
 			defer time.AfterFunc(loadsAfter, func() { f.load(t.Context()); loaded() }).Stop()
@@ -72,7 +76,7 @@ func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
 	}
 }
 
-func TestTheFilesOfAnotherEvaluatorAreDeleted(t *testing.T) {
+func TestTheFilesOfALaterEvaluatorAreDeleted(t *testing.T) {
 	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
 	f := w.restart(dir, "ours")
 	w.computes(t, g)
@@ -83,12 +87,48 @@ func TestTheFilesOfAnotherEvaluatorAreDeleted(t *testing.T) {
 		require.NoError(t, err)
 		content = content[:len(content)-8]
 		require.EqualValues(t, plan.EvaluatorVersion, content[1])
-		content[1]--
+		content[1]++
 		require.NoError(t, os.WriteFile(name, binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), 0o600))
 	}
 	w.restart(dir, "ours")
 	require.Empty(t, filesIn(t, dir))
 	require.Equal(t, g.Len, w.computes(t, g))
+}
+
+func TestAnotherBuildKeepsTheFiles(t *testing.T) {
+	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+	f := w.restartAs(dir, Origin{"ours", "1.0.0"})
+	w.computes(t, g)
+	require.NoError(t, f.save(t.Context()))
+	w.write(501, false)
+	w.restartAs(dir, Origin{"ours", "1.1.0"})
+	require.Equal(t, 3, w.computes(t, g))
+}
+
+func TestWhatABuildInherits(t *testing.T) {
+	const now, sum = plan.EvaluatorVersion, "sum(rate(x[5m]))"
+	us, plain := Origin{"ours", "2.0.0"}, new(steps.Table)
+	warned := &steps.Table{Annotations: steps.Annotations{{Warning: true}}}
+	for _, c := range []struct {
+		writer    string
+		evaluator int
+		key       string
+		table     *steps.Table
+		want      bool
+	}{
+		{"ours 2.0.0", now, "#sum by [] x", warned, true},
+		{"ours 1.0.0", now, sum, plain, true},
+		{"ours 1.0.0", now, tenantsMark + "a|b " + sum, plain, true},
+		{"ours 1.0.0", now, sum, warned, false},
+		{"ours 1.0.0", now, "#sum by [] x", plain, false},
+		{"ours 1.0.0", now, tenantsMark + "a|b #sum by [] x", plain, false},
+		{"ours 1.0.0", 6, sum, plain, false}, // version 7 may have changed any result
+		{"ours 3.0.0", now + 1, sum, plain, false},
+		{"ours too 2.0.0", now, sum, plain, false},
+		{"theirs 2.0.0", now, sum, plain, false},
+	} {
+		require.Equal(t, c.want, us.inherits(c.writer, c.evaluator, c.key, c.table), "%+v", c)
+	}
 }
 
 func TestAnyOldCopyOfTheFolderGivesTheTruth(t *testing.T) {
@@ -151,7 +191,7 @@ func TestAFileIsUsedOnlyIfTheLogsContinueIt(t *testing.T) {
 
 				began := time.Now()
 				w.Cache, w.generation = New(w.limit, time.Hour, nil), 3
-				f = &folder{w.Cache, dir, "", func() *feed.View {
+				f = &folder{w.Cache, dir, Origin{}, func() *feed.View {
 					if w.timeline = c.then; c.first != nil && time.Since(began) < time.Second {
 						w.timeline = c.first
 					}
@@ -259,7 +299,7 @@ func TestANodeThatIsStoppingLeavesItsFilesAlone(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), laggardPatience/10)
 		defer cancel()
 		began := time.Now()
-		New(w.limit, time.Hour, nil).Persist(ctx, dir, "ours", func() *feed.View { return before }, slog.New(slog.DiscardHandler))
+		New(w.limit, time.Hour, nil).Persist(ctx, dir, Origin{Cluster: "ours"}, func() *feed.View { return before }, slog.New(slog.DiscardHandler))
 		require.Equal(t, saved, filesIn(t, dir), "it had no time to hear of the write")
 		require.Less(t, time.Since(began), laggardPatience/2)
 	})

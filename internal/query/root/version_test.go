@@ -4,7 +4,9 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime"
+	"strings"
 	"testing"
 
 	"github.com/cespare/xxhash/v2"
@@ -14,13 +16,14 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/querytest"
 )
 
-// answersFile holds the evaluator's version, and digests of some of the fuzzer's questions and of their answers.
+// answersFile holds the versions of the evaluator and of Prometheus, a digest of some of the fuzzer's questions, and one of each answer.
 const (
 	answersFile   = "answers.sum"
-	answersFormat = "evaluator %d\nquestions %x\nanswers %x\n"
+	answersHeader = "evaluator %d\nprometheus %s\nquestions %x\n"
 )
 
-// Other answers to the same questions need another version, and -rewrite refuses them without one.
+// Stores and caches trust what plan.EvaluatorVersion and its list say has not changed. So an answer may only
+// change if they say that it may have, and -rewrite refuses any other.
 // It cannot tell if the questions have changed too, so change the generator in a commit of its own.
 func TestOtherAnswersNeedAnotherEvaluatorVersion(t *testing.T) {
 	if runtime.GOARCH != "amd64" {
@@ -29,21 +32,45 @@ func TestOtherAnswersNeedAnotherEvaluatorVersion(t *testing.T) {
 	recorded, err := os.ReadFile(answersFile)
 	require.NoError(t, err)
 	var version int
-	var oldQuestions, oldAnswers uint64
-	_, err = fmt.Sscanf(string(recorded), answersFormat, &version, &oldQuestions, &oldAnswers)
+	var oldPrometheus string
+	var oldQuestions uint64
+	_, err = fmt.Sscanf(string(recorded), answersHeader, &version, &oldPrometheus, &oldQuestions)
 	require.NoError(t, err)
+	oldAnswers := strings.Fields(string(recorded))[len(strings.Fields(answersHeader)):]
 
-	questions, answers := digestWorlds(t, 0, 1, 2, 3, 7, 12, 13, 14)
-	if version == plan.EvaluatorVersion && questions == oldQuestions {
-		require.Equal(t, oldAnswers, answers, "some answer has changed: if it should, raise plan.EvaluatorVersion, and run this test with -rewrite")
-		return
+	prometheus := prometheusVersion(t)
+	require.True(t, prometheus == oldPrometheus || version < plan.EvaluatorVersion, "Prometheus is new: raise plan.EvaluatorVersion")
+	questions, queries, answers := digestWorlds(t, 0, 1, 2, 3, 7, 12, 13, 14)
+	if questions == oldQuestions {
+		for i, query := range queries {
+			require.False(t, answers[i] != oldAnswers[i] && plan.Agrees(version, query), "the answer to %s has changed. If it should, "+
+				"raise plan.EvaluatorVersion, name its operator in changedOnly, and run this test with -rewrite", query)
+		}
+		if version == plan.EvaluatorVersion {
+			return
+		}
+	} else {
+		require.Equal(t, version, plan.EvaluatorVersion, "the questions are new, so nothing can check what the new evaluator has changed")
 	}
 	require.Equal(t, "true", flag.Lookup("rewrite").Value.String(), "the version or the questions are new: run this test with -rewrite")
-	require.NoError(t, os.WriteFile(answersFile, fmt.Appendf(nil, answersFormat, plan.EvaluatorVersion, questions, answers), 0o644))
+	text := fmt.Appendf(nil, answersHeader, plan.EvaluatorVersion, prometheus, questions)
+	for i, answer := range answers {
+		const perLine = 20
+		if text = append(text, answer+" "...); i%perLine == perLine-1 {
+			text[len(text)-1] = '\n'
+		}
+	}
+	require.NoError(t, os.WriteFile(answersFile, text, 0o644))
 }
 
-func digestWorlds(t *testing.T, seeds ...uint64) (questions, answers uint64) {
-	asked, answered := xxhash.New(), xxhash.New()
+func prometheusVersion(t *testing.T) string {
+	modules, err := os.ReadFile("../../../go.mod")
+	require.NoError(t, err)
+	return string(regexp.MustCompile(`github.com/prometheus/prometheus (\S+)`).FindSubmatch(modules)[1])
+}
+
+func digestWorlds(t *testing.T, seeds ...uint64) (questions uint64, queries, answers []string) {
+	asked := xxhash.New()
 	for _, seed := range seeds {
 		g, c := newGenerator(seed), querytest.New(t, 3, seed)
 		samples := g.samples()
@@ -54,9 +81,10 @@ func digestWorlds(t *testing.T, seeds ...uint64) (questions, answers uint64) {
 			q := g.query()
 			answer, err := c.Ask(q)
 			fmt.Fprint(asked, q)
-			fmt.Fprint(answered, bytesOf(answer), answer.Warnings, answer.Infos, err == nil) // errors are not cached
+			digest := xxhash.Sum64String(fmt.Sprint(bytesOf(answer), answer.Warnings, answer.Infos, err == nil)) // errors are not cached
+			queries, answers = append(queries, q.Text), append(answers, fmt.Sprintf("%06x", digest>>40))
 		}
 		c.Close()
 	}
-	return asked.Sum64(), answered.Sum64()
+	return asked.Sum64(), queries, answers
 }
