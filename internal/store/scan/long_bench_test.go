@@ -166,6 +166,9 @@ func BenchmarkPanels(b *testing.B) {
 	const job = `sum by (route) (rate(http_requests_total{cluster="eu-west-1",status="200"}[5m]))`
 	run("dense", dataset.Spec{Size: "slice", Aged: true, History: 8 * day, ShortHistory: 25 * minute}, []int64{benchEnd},
 		panel{"flagship", flagship, 7 * day, 10 * minute, 0},
+		panel{"window_7m", `sum by (region) (rate(http_requests_total[7m]))`, 7 * day, 10 * minute, 0},
+		panel{"unaligned", flagship, 7 * day, 10 * minute, 277_123},
+		panel{"odd_step", flagship, 7 * day, 613_000, 0},
 		panel{"errors", `sum by (route) (rate(http_requests_total{status=~"5.."}[10m15s]))`, 7 * day, 10 * minute, 0},
 		panel{"few", job, 7 * day, 10 * minute, 0},
 		panel{"few_unaligned", job, 7 * day, 10 * minute, 277_123},
