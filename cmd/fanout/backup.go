@@ -14,7 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/backup"
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 const placeHelp = "A folder, or s3://BUCKET/PREFIX with ?endpoint=URL unless it is Amazon's. Credentials are found where AWS's tools look."

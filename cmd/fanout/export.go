@@ -17,7 +17,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/exporter"
 	"github.com/fanoutdb/fanout/internal/cli/importer"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 func exportCommand(cmd *kingpin.CmdClause) func(context.Context) error {

@@ -15,7 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/backup"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 

@@ -21,7 +21,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/exporter"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/test/harness"
 )
 

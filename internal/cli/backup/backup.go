@@ -28,8 +28,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 

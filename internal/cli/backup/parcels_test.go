@@ -17,8 +17,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 // A settling is a query node of two shards. Shard 1 has set aside parcels of shard 0's series. Each is one file of either shard.

@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/fsync"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/internal/store"
 )
 

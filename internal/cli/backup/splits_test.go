@@ -15,8 +15,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 // quarters makes shards 1 and 2 of shard 0, and shard 3 of shard 1.

@@ -13,7 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/prometheus/tsdb"
 
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 const walFolder = "wal/"

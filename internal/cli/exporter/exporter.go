@@ -17,8 +17,8 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/cli/client"
-	"github.com/fanoutdb/fanout/internal/cli/place"
 	"github.com/fanoutdb/fanout/internal/cli/remoteread"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 const (

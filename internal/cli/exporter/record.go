@@ -12,7 +12,7 @@ import (
 	"os"
 	"slices"
 
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 const metaFile = "meta.json"

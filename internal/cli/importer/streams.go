@@ -17,7 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/blocks"
-	"github.com/fanoutdb/fanout/internal/cli/place"
+	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
 // Run imports the blocks of folders and buckets, as blocks.Survey finds them.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/url"
 	"path"
 	"slices"
@@ -20,6 +21,7 @@ type bucket struct {
 	client       *minio.Client
 	name, prefix string // prefix is empty, or ends in a slash
 	attempts     int
+	put          minio.PutObjectOptions
 }
 
 func (b bucket) String() string { return "s3://" + b.name + "/" + b.prefix }
@@ -30,13 +32,26 @@ func (b bucket) At(relative string) Place {
 }
 
 func (b bucket) Put(ctx context.Context, key string, r io.Reader, size int64) error {
-	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, r, size, minio.PutObjectOptions{SendContentMd5: true})
+	options := b.put
+	options.SendContentMd5 = true
+	_, err := b.client.PutObject(ctx, b.name, b.prefix+key, r, size, options)
 	return b.blame(key, err)
 }
 
-// Get goes on from where a download was cut, for as long as the attempts bring more of the same object.
 func (b bucket) Get(ctx context.Context, key string, w io.Writer) error {
-	d := download{to: w}
+	return b.download(ctx, key, &download{to: w})
+}
+
+func (b bucket) GetRange(ctx context.Context, key string, offset, size int64, w io.Writer) error {
+	d := download{to: w, offset: offset, end: offset + size, whole: size == 0}
+	if err := b.download(ctx, key, &d); err != nil || d.offset == d.end {
+		return err
+	}
+	return b.blame(key, errCutShort)
+}
+
+// download goes on from where it was cut, for as long as the attempts bring more of the same object.
+func (b bucket) download(ctx context.Context, key string, d *download) error {
 	for !d.whole {
 		if err := b.retry(ctx, func() error { return d.resume(ctx, b, key) }); err != nil {
 			return b.blame(key, err)
@@ -49,7 +64,9 @@ type download struct {
 	to       io.Writer
 	writeErr error
 	offset   int64
+	end      int64 // 0 for that of the object
 	etag     string
+	begun    bool
 	whole    bool
 }
 
@@ -61,20 +78,29 @@ func (d *download) Write(p []byte) (n int, err error) {
 
 // resume succeeds if it makes any progress.
 func (d *download) resume(ctx context.Context, b bucket, key string) error {
-	var options minio.GetObjectOptions
-	if d.offset > 0 {
+	options := minio.GetObjectOptions{ServerSideEncryption: b.put.ServerSideEncryption}
+	if d.end > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-%d", d.offset, d.end-1))
+	} else if d.offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", d.offset))
 	}
 	body, info, header, err := minio.Core{Client: b.client}.GetObject(ctx, b.name, b.prefix+key, options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		err = fs.ErrNotExist
+	}
 	if err != nil {
 		return backoff.Permanent(err)
 	}
 	defer body.Close()
-	if d.offset > 0 && (info.ETag != d.etag || !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", d.offset))) {
+	if d.offset > 0 && (d.begun && info.ETag != d.etag || !strings.HasPrefix(header.Get("Content-Range"), fmt.Sprintf("bytes %d-", d.offset))) {
 		return backoff.Permanent(errors.New("the download was cut, and the server did not send the rest of the same object"))
 	}
-	d.etag = info.ETag
-	n, err := io.Copy(d, body)
+	d.etag, d.begun = info.ETag, true
+	var wanted io.Reader = body
+	if d.end > 0 {
+		wanted = io.LimitReader(body, d.end-d.offset)
+	}
+	n, err := io.Copy(d, wanted)
 	d.whole = err == nil
 	switch {
 	case d.writeErr != nil:

@@ -1,4 +1,4 @@
-// Package place keeps files in a folder or an S3 bucket, for backups and imports.
+// Package place keeps files in a folder or an S3 bucket, for history, backups and imports.
 //
 // A file is stored whole or not at all, and a read that succeeds has given every byte once.
 package place
@@ -26,7 +26,10 @@ type Place interface {
 	At(path string) Place
 	// Put stores a file durably, and whole or not at all.
 	Put(ctx context.Context, key string, r io.Reader, size int64) error
+	// Get fails with fs.ErrNotExist if there is no such file.
 	Get(ctx context.Context, key string, w io.Writer) error
+	// GetRange is Get for so many bytes from an offset on, of which the file must have all.
+	GetRange(ctx context.Context, key string, offset, size int64, w io.Writer) error
 	// List returns the sizes of the files under a prefix that ends in a slash, by key.
 	List(ctx context.Context, prefix string) (map[string]int64, error)
 	// Children returns the sorted names directly under such a prefix, or under "". Those of folders end in a slash.
@@ -78,6 +81,20 @@ func (f Folder) Get(_ context.Context, key string, w io.Writer) error {
 	_, err = io.Copy(w, in)
 	return err
 }
+
+func (f Folder) GetRange(_ context.Context, key string, offset, size int64, w io.Writer) error {
+	in, err := os.Open(f.Path(key))
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	if _, err = io.CopyN(w, io.NewSectionReader(in, offset, size), size); err == io.EOF {
+		return fmt.Errorf("%s: %w", in.Name(), errCutShort)
+	}
+	return err
+}
+
+var errCutShort = errors.New("it is shorter than it should be")
 
 func (f Folder) List(_ context.Context, prefix string) (map[string]int64, error) {
 	sizes := map[string]int64{}
