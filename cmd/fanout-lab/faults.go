@@ -36,6 +36,7 @@ func checkTraffic(c witness.Config, length time.Duration) error {
 func faultsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	c := faults.Config{Progress: os.Stderr}
 	trafficFlags(cmd, &c.Config)
+	cmd.Flag("windows", "Place series by windows, and give them jobs that outgrow their first.").BoolVar(&c.Jobs)
 	var all, list []string
 	for _, f := range faults.All {
 		all, list = append(all, f.Name), append(list, fmt.Sprintf("%s (%s)", f.Name, f.Help))
@@ -94,6 +95,9 @@ func runFault(ctx context.Context, f faults.Fault, c faults.Config, parent strin
 	programs := c.Program
 	if f.NeedsNext {
 		programs += fmt.Sprintf(" --next-program %s --changed-function=%s", c.NextProgram, c.ChangedFunction)
+	}
+	if c.Jobs {
+		programs += " --windows"
 	}
 	return fmt.Errorf("%s: %w; see %s, and repeat with\n    fanout-lab faults --fault %[1]s --seed %[4]d --late-window %s --hold %s --series %d --herd %d --rate %g --memory-limit %dB --stores %d --program %s",
 		f.Name, err, c.Dir, c.Seed, c.LateWindow, c.Hold, c.Series, c.Herd, c.Rate, c.Memory, c.Stores, programs)

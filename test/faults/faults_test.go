@@ -33,6 +33,12 @@ var sickStore = map[string]string{
 	"hung-reads": "fanout-tiny",
 }
 
+// withWindows has the faults whose cluster places series by windows. Six stores would otherwise go by the plain hash.
+var withWindows = []string{
+	"kill-all", "kill-query", "rolling-restart", "restart-in-outage", "killed-beside-silent", "three-down", "minority", "cut-leader",
+	"empty-disk", "old-disk", "old-majority", "torn-log", "flipped-bit", "full-disk", "reshape", "growth", "deletions",
+}
+
 func TestPromisesHold(t *testing.T) {
 	sick := slices.DeleteFunc(slices.Clone(faults.Subtle), func(f faults.Fault) bool { return sickStore[f.Name] == "" })
 	require.Len(t, sick, len(sickStore))
@@ -72,6 +78,9 @@ func TestPromisesHold(t *testing.T) {
 			argv := []string{
 				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,
 				"--late-window", lateWindow, "--series=300", "--rate=40",
+			}
+			if slices.Contains(withWindows, f.Name) {
+				argv = append(argv, "--windows")
 			}
 			if !*all {
 				argv = append(argv, "--hold=3s")

@@ -133,6 +133,9 @@ func (c *cluster) start(names []string, flags ...string) error {
 		argv := []string{c.program(name), string(n.Role), "--name", name, "--topology", c.topologyOf(name), "--data", c.data(name), fmt.Sprintf("--memory-limit=%dB", c.memory.limit), "--cpus=3"}
 		if n.Role == topology.Store {
 			argv = append(argv, fmt.Sprintf("--late-window=%dms", c.LateWindow.Milliseconds()))
+			if c.Jobs {
+				argv = append(argv, "--placement=windows")
+			}
 		} else {
 			argv = append(append(argv, "--enable-backfill", "--web.enable-admin-api"), c.queryFlags...)
 		}

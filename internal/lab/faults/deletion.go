@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -35,12 +36,13 @@ type eraser struct {
 	ctx   context.Context
 	any   *client.Client
 	nodes []*client.Client
+	job   []labels.Label
 	at    int64 // the time of each series' last sample, which is sealed
 }
 
 // deletions has series deleted and written again while stores fail.
 func (t *trial) deletions(hold time.Duration) error {
-	e := &eraser{ctx: t.ctx, at: time.Now().Add(-3 * time.Hour).Truncate(time.Minute).UnixMilli()}
+	e := &eraser{ctx: t.ctx, job: t.job(), at: time.Now().Add(-3 * time.Hour).Truncate(time.Minute).UnixMilli()}
 	var urls []string
 	for _, n := range t.WithRole(topology.Query) {
 		urls = append(urls, "http://"+n.HTTP)
@@ -114,7 +116,7 @@ func (e *eraser) round(value float64) error {
 		return err
 	}
 	var batch client.Batch
-	batch.Add(erasable("live", leakedToken), []int64{time.Now().UnixMilli()}, []float64{value})
+	batch.Add(e.erasable("live", leakedToken), []int64{time.Now().UnixMilli()}, []float64{value})
 	live := batch.Take()
 	writeLive := func() (*client.Reply, error) { return e.any.Write(e.ctx, live) }
 	if reply, err := e.insist(writeLive); err != nil && !isRefusal(reply) { // A long outage may have sealed its time.
@@ -136,8 +138,8 @@ func isRefusal(reply *client.Reply) bool {
 	return reply != nil && reply.Status == http.StatusBadRequest
 }
 
-func erasable(i, token string) []labels.Label {
-	return []labels.Label{{Name: "__name__", Value: "erasable"}, {Name: "i", Value: i}, {Name: "token", Value: token}}
+func (e *eraser) erasable(i, token string) []labels.Label {
+	return slices.Insert([]labels.Label{{Name: "__name__", Value: "erasable"}, {Name: "i", Value: i}, {Name: "token", Value: token}}, 2, e.job...)
 }
 
 // insist repeats a request for as long as the cluster is unavailable.
@@ -159,7 +161,7 @@ func (e *eraser) write(token string, value float64) error {
 	var request prompb.WriteRequest
 	for i := range erasableSeries {
 		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{
-			Labels:    prompb.FromLabels(labels.New(erasable(fmt.Sprint(i), token)...), nil),
+			Labels:    prompb.FromLabels(labels.New(e.erasable(fmt.Sprint(i), token)...), nil),
 			Samples:   []prompb.Sample{{Timestamp: e.at - time.Hour.Milliseconds(), Value: value}, {Timestamp: e.at, Value: value}},
 			Exemplars: []prompb.Exemplar{{Labels: []prompb.Label{{Name: "trace_id", Value: traceOf(token, value)}}, Timestamp: e.at}},
 		})

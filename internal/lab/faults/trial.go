@@ -21,7 +21,7 @@ import (
 
 // Config describes one run.
 type Config struct {
-	witness.Config  // less its URLs
+	witness.Config  // less its URLs. With Jobs, the cluster has windows
 	Program         string
 	Stores          int           // 0 for six, which some faults need
 	NextProgram     string        // the release after Program
@@ -123,7 +123,9 @@ func begin(ctx context.Context, t *topology.Topology, config witness.Config) (*w
 
 func (t *trial) run(f Fault) error {
 	midCalm := time.Now().Add(calm / 2)
-	t.sleep(calm + t.upTo(2*time.Second))
+	firstFault := calm + t.upTo(2*time.Second)
+	defer t.growJobs(firstFault)()
+	t.sleep(firstFault)
 	if err := f.run(t, t.Hold); err != nil {
 		return err
 	}
@@ -140,7 +142,7 @@ func (t *trial) run(f Fault) error {
 	if err := t.witness.Finish(t.ctx); err != nil {
 		return err
 	}
-	return t.audit()
+	return errors.Join(t.audit(), t.checkGenerations())
 }
 
 // audit has each zone answer alone, so that no replica can hide behind a sound one.

@@ -185,7 +185,7 @@ func (j *judge) decode(r *Read) promql.Matrix {
 
 // compute compares an answer with Prometheus's, at each step that reads no sample in doubt.
 func (j *judge) compute(r *Read, due []*fact, doubts []int64) {
-	want, err := oracle.Evaluate(context.Background(), source(due), r.Query)
+	want, err := oracle.Evaluate(context.Background(), source(due, j.Jobs), r.Query)
 	if err != nil {
 		j.Violate(Exact, "%v: %s", err, r)
 		return
@@ -221,13 +221,13 @@ func (j *judge) compute(r *Read, due []*fact, doubts []int64) {
 }
 
 // source serves facts, which are in order of time, to every selector.
-func source(facts []*fact) oracle.Source {
+func source(facts []*fact, withJob bool) oracle.Source {
 	samples := map[Cell][]chunks.Sample{}
 	var series []storage.Series
 	for _, f := range facts {
 		id := Cell{f.life(), f.Group, f.Kind, f.Digit}
 		if samples[id] = append(samples[id], stored{f}); len(samples[id]) == 1 {
-			series = append(series, &storage.SeriesEntry{Lset: labels.New(f.pairs()...), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
+			series = append(series, &storage.SeriesEntry{Lset: labels.New(f.pairs(withJob)...), SampleIteratorFn: func(chunkenc.Iterator) chunkenc.Iterator {
 				return storage.NewListSeriesIterator(chunks.SampleSlice(samples[id]))
 			}})
 		}

@@ -28,7 +28,7 @@ func (j *judge) checkList(r *Read) {
 	due := map[string]bool{}
 	for _, f := range j.selected(r) {
 		rule := j.dueBy(r, seal, healthy, f)
-		for _, item := range f.items(r.Lookup) {
+		for _, item := range f.items(r.Lookup, j.Jobs) {
 			if _, listed := explained[item]; listed && f.offered <= r.Done {
 				explained[item] = true
 			} else if !listed && rule != "" {
@@ -65,11 +65,11 @@ func (r *Read) items() (items []string, err error) {
 }
 
 // items returns what a sample in the cell adds to a list.
-func (c Cell) items(lookup string) (items []string) {
+func (c Cell) items(lookup string, withJob bool) (items []string) {
 	if lookup == "series" {
-		return []string{labels.New(c.pairs()...).String()}
+		return []string{labels.New(c.pairs(withJob)...).String()}
 	}
-	for _, l := range c.pairs() {
+	for _, l := range c.pairs(withJob) {
 		if lookup == "labels" {
 			items = append(items, l.Name)
 		} else if strings.Split(lookup, "/")[1] == l.Name {

@@ -26,6 +26,7 @@ type Record struct {
 	LateWindow   int64
 	Calm         Span  // see Witness.Calm
 	Strict       bool  // see Config
+	Jobs         bool  // likewise
 	Paired       int64 // since when HA senders have written, or 0
 	Copies       []Copy
 	Writes       []*Write

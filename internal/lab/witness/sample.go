@@ -2,6 +2,7 @@ package witness
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/prometheus/model/histogram"
@@ -91,7 +92,12 @@ func (c Cell) life() int64 {
 	return 0
 }
 
-func (c Cell) pairs() []labels.Label {
+// Jobs are those of the witness's series, if they have any.
+var Jobs = [...]string{"even", "odd"}
+
+func jobOf(group int32) string { return Jobs[int(group)%len(Jobs)] }
+
+func (c Cell) pairs(withJob bool) []labels.Label {
 	pairs := []labels.Label{
 		{Name: "__name__", Value: "probe"},
 		{Name: "digit", Value: strconv.Itoa(int(c.Digit))},
@@ -99,12 +105,15 @@ func (c Cell) pairs() []labels.Label {
 		{Name: "kind", Value: c.Kind.String()},
 		{Name: "life", Value: strconv.FormatInt(c.life(), 10)},
 	}
+	if withJob {
+		pairs = slices.Insert(pairs, 3, labels.Label{Name: "job", Value: jobOf(c.Group)})
+	}
 	if c.Kind == native { // so that the names of labels come and go too
 		pairs = append(pairs, labels.Label{Name: fmt.Sprint("of_", c.life(), "_", c.Digit), Value: "yes"})
 	}
 	return pairs
 }
 
-func (c Cell) String() string { return fmt.Sprintf("%s at %d", labels.New(c.pairs()...), c.T) }
+func (c Cell) String() string { return fmt.Sprintf("%s at %d", labels.New(c.pairs(false)...), c.T) }
 
 func floor(t, step int64) int64 { return t - t%step }

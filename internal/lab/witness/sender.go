@@ -28,9 +28,9 @@ func (w *Witness) write(node string, samples []Sample, backfill bool, patience t
 	var batch client.Batch
 	for _, s := range samples {
 		if s.Kind == native {
-			batch.AddHistogram(s.pairs(), s.T, s.histogram())
+			batch.AddHistogram(s.pairs(w.config.Jobs), s.T, s.histogram())
 		} else {
-			batch.Add(s.pairs(), []int64{s.T}, []float64{s.value()})
+			batch.Add(s.pairs(w.config.Jobs), []int64{s.T}, []float64{s.value()})
 		}
 	}
 	c := w.clients[node]

@@ -71,7 +71,7 @@ func (s *story) answer(at int64, q Question, sees []Sample) *Read {
 			facts = append(facts, &fact{Sample: sample})
 		}
 	}
-	answer, err := oracle.Evaluate(s.Context(), source(facts), q.Query)
+	answer, err := oracle.Evaluate(s.Context(), source(facts, false), q.Query)
 	require.NoError(s, err)
 	result := []any{}
 	for _, series := range answer.Series {
@@ -190,7 +190,7 @@ func TestTheJudgeCatches(t *testing.T) {
 		}},
 		{"a list that lacks a value", Repeatable, func(s *story) { s.list(after, past, "label/digit/values", everyDigit[1:]) }},
 		{"a list that lacks series", Fresh, func(s *story) {
-			s.list(end+6*second, end, "series", []labels.Labels{labels.New(s.stored[0].pairs()...)})
+			s.list(end+6*second, end, "series", []labels.Labels{labels.New(s.stored[0].pairs(false)...)})
 		}},
 		{"a value listed twice", Exact, func(s *story) { s.list(after, past, "label/life/values", []string{"0", "0"}) }},
 		{"a value from outside the window", Exact, func(s *story) { s.list(after, began-slot, "label/life/values", []string{"0"}) }},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -29,6 +30,7 @@ type Config struct {
 	Herd       int     // series in the herd, if there is to be one
 	Rate       float64 // queries a second
 	Strict     bool    // a sample may not come and go between replies, even before it is due
+	Jobs       bool    // series have jobs, and so windows. A question about one group names its job
 }
 
 // A Witness makes the traffic of one run, on a cluster that has seen no other's.
@@ -55,7 +57,7 @@ func Start(ctx context.Context, config Config) (*Witness, error) {
 	for name, url := range config.URLs {
 		w.clients[name], w.hasty[name] = client.New(url), client.New(url)
 	}
-	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds(), Strict: config.Strict}
+	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds(), Strict: config.Strict, Jobs: config.Jobs}
 	w.seal.Store(w.record.Began - w.record.LateWindow)
 	if err := w.backfillHistory(ctx); err != nil {
 		return nil, err
@@ -117,6 +119,10 @@ func (w *Witness) readAll(ctx context.Context, random *rand.Rand, rate float64, 
 }
 
 func (w *Witness) read(node string, q Question, last bool) *Read {
+	if w.config.Jobs && q.Group != allGroups { // so that shards are skipped
+		group := fmt.Sprintf(`group="%d"`, q.Group)
+		q.Text = strings.ReplaceAll(q.Text, group, fmt.Sprintf("%s,job=%q", group, jobOf(q.Group)))
+	}
 	r := &Read{Question: q, Last: last}
 	r.Exchange = exchange(node, timeout, func(ctx context.Context) (*client.Reply, error) { return w.clients[node].Query(ctx, q.Query) })
 	if seal, ok := r.seal(); ok && seal > w.seal.Load() {
