@@ -32,7 +32,9 @@ Add a line here for each new entry; a test checks that.
 | [890](890-windows-at-full-size.md) | Windows at full size |
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
-| [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series (open) |
+| [930](930-promise-absence-only-after-telling.md) | Promise to lack a series only after other shards have heard of its end |
+| [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md) | All disks of a shard go back across the end of a series that it had not told of |
+| [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
 | [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |
@@ -508,7 +510,6 @@ Where one is mended in part, its entry says what remains.
 | [K41](bug-K41-two-senders-of-one-series-give-wrong-rates.md) | Two senders of one series give wrong rates |
 | [K42](bug-K42-status-tsdb-estimates-large-counts.md) | `status/tsdb` estimates large counts |
 | [K44](bug-K44-a-reboot-beside-a-silent-store.md) | A clean reboot beside a silent store stopped its shards |
-| [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md) | All disks of a shard go back across the end of a series that it had not told of |
 | [LD1](bug-LD1-retired-stores-gave-up-their-logs.md) | Retired stores all gave up their logs at a passing read error |
 | [LD2](bug-LD2-a-restart-forgets-a-retirement.md) | A restart after a group's removal left its series and ALERTS live |
 | [LD3](bug-LD3-timely-samples-were-taken-for-late.md) | After the clocks were set back, the cache took timely samples for late ones |

@@ -198,18 +198,14 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	}
 	for _, p := range doubted {
 		sent := p.request.sent
-		p.overtaken = p.overtaken || isOlder(p) && (err != nil || p.hasAny(recent.Deleted)) ||
+		p.overtaken = p.overtaken || isOlder(p) && (err != nil || p.hasAny(recent.HasDeleted)) ||
 			sent.isHeldUp() && p.mayHaveBeenRefused(recent.Refusals, clock.at(sent.earliest()))
 	}
 	return nil
 }
 
-func (p *part) hasAny(sorted []deletion.Mark) bool {
+func (p *part) hasAny(has func(samples.Digest) bool) bool {
 	r := p.request
-	has := func(d samples.Digest) bool {
-		_, found := slices.BinarySearch(sorted, deletion.MarkOf(d))
-		return found
-	}
 	for _, s := range p.samples() {
 		if has(r.series[s.series].digest) {
 			return true

@@ -12,9 +12,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/route"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // This file joins package route to a request. A series is lost if there is no guess at its shard, if the guess proves wrong,
@@ -325,24 +327,38 @@ func (r *Router) findMore(ctx context.Context, req *request, s *search, crowds r
 	if !findings.New && !req.sent.isHeldUp() {
 		return nil
 	}
-	return r.checkNotOvertaken(ctx, req.sent, findings.Deletions)
+	return r.checkNotOvertaken(ctx, req.sent, series, findings.Deletions)
 }
 
 // checkNotOvertaken is the fence of the candidates that a request's series will not go to: see markOvertaken.
-func (r *Router) checkNotOvertaken(ctx context.Context, sent sending, deletions map[int]route.Deletion) error {
+func (r *Router) checkNotOvertaken(ctx context.Context, sent sending, series []route.Series, deletions map[int]route.Deletion) error {
 	for shard, d := range deletions {
-		if (clockReading{d.Stamp, d.By}).at(sent.earliest()) > d.At {
+		from := clockReading{d.Stamp, d.By}.at(sent.earliest())
+		if from > d.At {
 			continue
 		}
 		deleted, heard, err := r.leaders.Histories.LastDeletion(ctx, shard, d.At)
 		if err != nil {
 			return err
 		}
-		if deleted != 0 && sent.earliest().Before(heard) {
+		if deleted != 0 && sent.earliest().Before(heard) && r.mayHaveDeleted(ctx, shard, from, d.At, series) {
 			return errOvertaken
 		}
 	}
 	return nil
+}
+
+// mayHaveDeleted reports false only if a shard says that it has deleted none of some series between two stamps.
+func (r *Router) mayHaveDeleted(ctx context.Context, shard int, from, through int64, series []route.Series) bool {
+	ctx, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
+	defer cancel()
+	var store string
+	var recent deletion.Changes
+	err := r.leaders.To(shard).Attempt(ctx, &store, func(ctx context.Context) (err error) {
+		recent, err = deletion.Recent(ctx, r.leaders.Peers.Apart(store), shard, from, through)
+		return err
+	})
+	return err != nil || slices.ContainsFunc(series, func(s route.Series) bool { return recent.HasDeleted(samples.DigestOf(s.Labels)) })
 }
 
 func (r *request) endSearch(s search) {

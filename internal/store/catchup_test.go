@@ -108,15 +108,23 @@ func pod(name string, pod int) []byte {
 	return samples.AppendKey(nil, labels.FromStrings("__name__", name, "job", "api", "pod", fmt.Sprint(pod)))
 }
 
+// ask has the shard that owns a place say whether it has kin.
+func (c *placed) ask(place topology.Hash, t *placement.Table, hash topology.Hash) *write.LocateAnswer {
+	row, _ := t.Row(apiKey)
+	answer, err := c.owner(place).Locate(c.t.Context(), &write.LocateQuestion{Epoch: t.Epoch, Keys: []*write.Sought{{Row: row.Proto(), Job: []byte("api"), Hashes: []uint64{uint64(hash)}}}})
+	require.NoError(c.t, err)
+	require.Nil(c.t, answer.Fence)
+	return answer
+}
+
 // locate does what a query node does before it sends labels. The result sends them, and returns the refusals.
 func (c *placed) locate(key []byte) (send func(records ...write.Record) []write.Refusal) {
 	t, hash := c.owner(0).Table(), samples.PlacedOf(key).Hash
 	row, _ := t.Row(apiKey)
 	place := row.Newest().Place(hash)
 	for _, w := range row.Windows[:row.Generations()-1] {
-		answer, err := c.owner(w.Place(hash)).Locate(c.t.Context(), &write.LocateQuestion{Epoch: t.Epoch, Keys: []*write.Sought{{Row: row.Proto(), Job: []byte("api"), Hashes: []uint64{uint64(hash)}}}})
-		require.NoError(c.t, err)
-		require.Nil(c.t, answer.Fence)
+		answer := c.ask(w.Place(hash), t, hash)
+		require.False(c.t, answer.Provisional)
 		if answer.Present[0] {
 			place = w.Place(hash)
 		}

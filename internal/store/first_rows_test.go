@@ -8,18 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/placement"
-	"github.com/fanoutdb/fanout/internal/base/placement/placementpb"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
-	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A hashed cluster is a placed one that has yet to have windows, with a query node's feed.
@@ -174,40 +170,4 @@ func TestAShardNoticesThatAllItsDisksLackAnExpiry(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestKnownAShardNoticesThatAllItsDisksLackADeletionThatItNeverToldOf(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c, key := startPlaced(t), pod("a", 1)
-		c.moveTo(4)
-		c.load(key, 2)
-		c.moveTo(1)
-		old := c.copyFolders(highStores...)
-		row, _ := c.owner(0).Table().Row(apiKey)
-		stop := func(stores []int) {
-			for _, i := range stores {
-				c.Stores[i].Stop()
-			}
-		}
-		stop(lowStores)
-		all := shard.Deletion{Selectors: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "api")}}, MinT: math.MinInt64, MaxT: math.MaxInt64}
-		_, err := c.owner(first(4).First).Delete(t.Context(), first(4), all, math.MaxUint32, nil)
-		require.NoError(t, err)
-
-		// A query node has heard from shard 4 that the series is absent, and sends it once shard 1 is back.
-		stop(highStores)
-		(&scraped{loaded: c.loaded}).replaceDisks(func(i int) string { return c.Stores[i].Folder }, lowStores...)
-		var batch write.RecordWriter
-		batch.Write(&write.Record{Labels: key, T: longAgo + 4, F: 4})
-		to, p := c.owner(first(1).First), &write.Placement{Rows: []*placementpb.Row{row.Proto()}, Insists: []*placementpb.ID{apiKey.Proto()}}
-		receipt, err := to.Write(t.Context(), batch.B, write.Origin{Backfill: true, After: to.Status().SafeTime, Range: to.Range(), Placement: p})
-		require.NoError(t, err)
-		require.Empty(t, receipt.Refusals)
-
-		(&scraped{loaded: c.loaded}).replaceDisks(old, highStores...)
-		time.Sleep(10 * time.Second)
-		require.Len(t, c.storedOn(0), 1)
-		revived := c.storedOn(3)
-		known.Bug(t, "KP1", func(t known.T) { require.Empty(t, revived) })
-	})
 }

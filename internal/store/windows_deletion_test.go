@@ -14,7 +14,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestADeletionSparesAnotherJobsNewSeriesUnderTheHash(t *testing.T) {
@@ -24,13 +23,30 @@ func TestADeletionSparesAnotherJobsNewSeriesUnderTheHash(t *testing.T) {
 	})
 }
 
-func TestKnownADeletionSparesAnotherJobsNewSeriesInWindows(t *testing.T) {
-	var reply *httptest.ResponseRecorder
+func TestADeletionSparesAnotherJobsNewSeriesInWindows(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startRouted(t, 1, 3, placement.Windows)
-		reply = c.writeBesideADeletion(c.addWindows)
+		reply := c.writeBesideADeletion(c.addWindows)
+		require.Equal(t, http.StatusNoContent, reply.Code, reply.Body.String())
 	})
-	known.Bug(t, "AD1", func(t known.T) { require.Equal(t, http.StatusNoContent, reply.Code, reply.Body.String()) })
+}
+
+// The series are too old for graves, so they would begin again in the newest window, whose shard has deleted nothing.
+func TestAHeldBackfillDoesNotBringDeletedSeriesBackOnAnotherShard(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startRouted(t, 1, 6, placement.Windows)
+		rows, old := &placed{&loaded{Cluster: c.Cluster, t: t}}, time.Now().Add(-24*time.Hour).UnixMilli()
+		rows.moveTo(4)
+		body := bodyOf(c.scrape(placement.Key{Job: "api"}, 0, old))
+		require.Equal(t, http.StatusNoContent, c.node(1).post(t.Context(), body, true).Code)
+		rows.moveTo(1)
+		time.Sleep(10 * time.Second)
+
+		reply := c.whileDeletingAPI(body, true)
+		require.Equal(t, http.StatusServiceUnavailable, reply.Code)
+		require.Contains(t, reply.Body.String(), "series were deleted")
+		require.Empty(t, rows.storedOn(0))
+	})
 }
 
 // writeBesideADeletion starts a pod of the job "db", by a request that is under way while the job "api" is deleted.
@@ -43,14 +59,17 @@ func (c *routed) writeBesideADeletion(prepare func()) *httptest.ResponseRecorder
 		}
 		prepare()
 	}
+	return c.whileDeletingAPI(bodyOf(c.scrape(db, pods, time.Now().UnixMilli())), false)
+}
 
+func (c *routed) whileDeletingAPI(body []byte, backfill bool) *httptest.ResponseRecorder {
 	c.node(1).paused.Store(true)
-	body, replies := bodyOf(c.scrape(db, pods, time.Now().UnixMilli())), make(chan *httptest.ResponseRecorder)
-	go func() { replies <- c.node(1).post(c.t.Context(), body, false) }()
+	replies := make(chan *httptest.ResponseRecorder)
+	go func() { replies <- c.node(1).post(c.t.Context(), body, backfill) }()
 	time.Sleep(pauseStep)
 
 	var lookup wire.Encoder
-	matchers := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", api.Job)}}
+	matchers := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "api")}}
 	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: matchers, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
 	_, err := c.node(0).router.Admin().DeleteSeries(c.t.Context(), lookup.B)
 	require.NoError(c.t, err)

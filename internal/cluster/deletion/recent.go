@@ -24,6 +24,12 @@ type Changes struct {
 	Refusals
 }
 
+// HasDeleted reports whether a series may be among the deleted ones. It needs them in order, as Recent returns them.
+func (c Changes) HasDeleted(d samples.Digest) bool {
+	_, found := slices.BinarySearch(c.Deleted, MarkOf(d))
+	return found
+}
+
 // Refusals tell which samples a limit on series may have refused that it would now take. All times are stamps, or 0 for never.
 type Refusals struct {
 	Last      map[Mark]int64 // by MarkOfMetric

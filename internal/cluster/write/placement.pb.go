@@ -331,6 +331,7 @@ type LocateAnswer struct {
 	Fence         *Fence `protobuf:"bytes,6,opt,name=fence,proto3" json:"fence,omitempty"`
 	Stamp         int64  `protobuf:"varint,7,opt,name=stamp,proto3" json:"stamp,omitempty"`                          // of an entry that the shard had applied
 	DeletedAt     int64  `protobuf:"varint,8,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"` // the stamp of its last deletion, or 0
+	Provisional   bool   `protobuf:"varint,9,opt,name=provisional,proto3" json:"provisional,omitempty"`              // a no is no promise yet, since series have ended that the shard could get back unnoticed
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -421,6 +422,13 @@ func (x *LocateAnswer) GetDeletedAt() int64 {
 	return 0
 }
 
+func (x *LocateAnswer) GetProvisional() bool {
+	if x != nil {
+		return x.Provisional
+	}
+	return false
+}
+
 var File_internal_cluster_write_placement_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_write_placement_proto_rawDesc = "" +
@@ -443,7 +451,7 @@ const file_internal_cluster_write_placement_proto_rawDesc = "" +
 	"\x06Sought\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.fanout.placement.RowR\x03row\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\fR\x03job\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xe1\x01\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\x83\x02\n" +
 	"\fLocateAnswer\x12\x18\n" +
 	"\apresent\x18\x01 \x03(\bR\apresent\x12\x14\n" +
 	"\x05moved\x18\x02 \x01(\bR\x05moved\x12\x18\n" +
@@ -453,7 +461,8 @@ const file_internal_cluster_write_placement_proto_rawDesc = "" +
 	"\x05fence\x18\x06 \x01(\v2\x13.fanout.write.FenceR\x05fence\x12\x14\n" +
 	"\x05stamp\x18\a \x01(\x03R\x05stamp\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\b \x01(\x03R\tdeletedAtB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
+	"deleted_at\x18\b \x01(\x03R\tdeletedAt\x12 \n" +
+	"\vprovisional\x18\t \x01(\bR\vprovisionalB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
 
 var (
 	file_internal_cluster_write_placement_proto_rawDescOnce sync.Once

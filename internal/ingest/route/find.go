@@ -73,7 +73,10 @@ func (k *sought) distinct() int64 {
 type Findings struct {
 	New       bool             // some series may be new
 	Deletions map[int]Deletion // by shard, of those that were asked and have had one
+	unsure    bool             // some shard's answer was provisional
 }
+
+var errUnsure = errors.New("series have been deleted or have expired, and new ones can begin only once every shard has a leader to hear of that")
 
 // Find gives each series a place and a permit. It opens their keys, has room made for those that a shard has turned
 // back, and asks the candidates. Only for the first two does it call the deciding shard: see NeedsDecider.
@@ -90,11 +93,15 @@ func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds, thoro
 		}
 		table, layout := r.rows.Table(), r.leaders.Splits.Layout()
 		var err error
-		if keys, err = r.locate(ctx, table, layout, keys, thorough, &all); err != nil {
-			return all, err
-		}
+		keys, err = r.locate(ctx, table, layout, keys, thorough, &all)
 		if len(keys) > 0 && table == r.rows.Table() && layout == r.leaders.Splits.Layout() && !sleep.For(ctx, leader.RetryPause) {
-			return all, errors.New("the shards go by a later placement than this node could get")
+			err = errors.New("the shards go by a later placement than this node could get")
+		}
+		if err != nil && all.unsure {
+			err = errUnsure
+		}
+		if err != nil {
+			return all, err
 		}
 	}
 	return all, nil
@@ -209,6 +216,7 @@ func (r *Router) locate(ctx context.Context, table *placement.Table, layout *top
 		q.done = done
 		r.inquiryOf(q.to.Shard).submit(ctx, q)
 	}
+	unsure := map[*sought]bool{}
 	// A shard that has kin settles the matter, so series that exist wait for no other candidate.
 	isOpen := func(k *sought) bool { return k.absent > 0 && !failed[k] }
 	for len(questions) > 0 && (thorough || slices.ContainsFunc(keys, isOpen)) {
@@ -225,11 +233,13 @@ func (r *Router) locate(ctx context.Context, table *placement.Table, layout *top
 		}
 		for _, about := range q.keys {
 			failed[about.key] = failed[about.key] || about.present == nil
+			unsure[about.key] = unsure[about.key] || q.provisional
 			about.key.takeAnswer(about, q.to)
 		}
 	}
 	for _, k := range keys {
-		if failed[k] {
+		if failed[k] || unsure[k] && k.absent > 0 {
+			all.unsure = all.unsure || !failed[k]
 			again = append(again, k)
 		} else {
 			all.New = r.conclude(k, table.Epoch, layout) || all.New

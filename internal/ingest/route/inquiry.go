@@ -34,8 +34,9 @@ type question struct {
 	hashes int
 	asker  context.Context
 
-	done     chan<- *question // has room
-	deletion Deletion
+	done        chan<- *question // has room
+	deletion    Deletion
+	provisional bool // the shard does not promise yet to lack what it lacks
 }
 
 type aboutKey struct {
@@ -152,7 +153,7 @@ func (r *Router) ask(questions []*question) error {
 	}
 	deletion := Deletion{answer.DeletedAt, answer.Stamp, monotonic.Now()}
 	for _, q := range questions {
-		q.deletion = deletion
+		q.deletion, q.provisional = deletion, answer.Provisional
 		q.done <- q
 	}
 	return nil

@@ -26,14 +26,16 @@ func (r *Replica) Answer(ctx context.Context, call *shardpb.Call) (*shardpb.Answ
 		err = r.answerGather(ctx, call, q.Gather, answer)
 	case *shardpb.Call_Compare:
 		if err = r.raiseFence(ctx, &write.Placement{Epoch: call.Epoch}); err == nil && !hasMoved() {
-			answer.Present, err = r.machine.findKin(q.Compare.GetKeys())
+			if answer.Present, err = r.machine.findKin(q.Compare.GetKeys()); err == nil {
+				err = r.awaitTold(ctx)
+			}
 		}
 	case *shardpb.Call_Handover:
 		answer.Index, err = r.takeOver(ctx, hashes, q.Handover.GetRecords())
 	case *shardpb.Call_Tell:
-		err = r.note(ctx, &shardpb.Step{Heard: call.From})
+		err = r.answerTell(ctx, call.From)
 	case *shardpb.Call_Check:
-		err = r.answerCheck(call.From, answer)
+		err = r.answerCheck(ctx, call.From, answer)
 	default:
 		err = failure.New(failure.BadData, "shard %d does not know this question", r.ID)
 	}
@@ -77,15 +79,20 @@ func (r *Replica) answerRejoin(ctx context.Context, call *shardpb.Call, claims *
 
 func (r *Replica) answerGather(ctx context.Context, call *shardpb.Call, q *shardpb.Gather, answer *shardpb.Answer) (err error) {
 	m := r.machine
-	if err := r.note(ctx, &shardpb.Step{Epoch: call.Epoch, Heard: call.From, Doubt: q.GetDoubt()}); err != nil {
+	doubt := q.GetDoubt() || r.Status().Unconfirmed // The note that would have told it is lost.
+	if err := r.note(ctx, &shardpb.Step{Epoch: call.Epoch, Heard: call.From, Doubt: doubt}); err != nil {
 		return err
 	}
-	answer.Epoch = m.fence.latestEpoch()
+	answer.Epoch, answer.Heard = m.fence.latestEpoch(), m.progress().proto(r.ID)
 	answer.Claims, answer.MoreAfter, err = m.claimsAfter(q.GetAfter())
 	return err
 }
 
-func (r *Replica) answerCheck(from *shardpb.Progress, answer *shardpb.Answer) error {
+func (r *Replica) answerCheck(ctx context.Context, from *shardpb.Progress, answer *shardpb.Answer) error {
+	// A replica that lags must not answer before one that does not. But a shard's last replica must answer.
+	quorum, cancel := context.WithTimeout(ctx, tellingTime)
+	defer cancel()
+	_, _ = r.ReadIndex(quorum)
 	if r.ID == settings.DecidingShard {
 		if err := r.checkDecides(); err != nil {
 			return err

@@ -88,7 +88,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	clockTrusted := a.clockTrusted || m.seal.isNew()
 	m.advanceSeal(e, a.header, earliest)
 	m.tombstones.follow(m.seal.through)
-	m.fence.follow(m.seal.through)
+	m.endGraves()
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
 	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
@@ -118,6 +118,9 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	m.elections.Commit()
+	if !m.shown.Load().usesRows && m.shownIDs.Load().next > 0 { // If rows begin here, this stands for all earlier endings.
+		m.noteEnding()
+	}
 	m.lineage.commit()
 	m.showIDs()
 	a.checkAgreement()

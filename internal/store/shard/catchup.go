@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,9 +23,7 @@ import (
 //  2. It asks the other candidates of each of its series for kin, and each first adopts the epoch. Where there are
 //     some, it hands its own series over to that shard, and then drops them: see handover.go.
 //
-// A shard whose folders are all replaced by older ones, as when a restore is undone, cannot tell by itself. So it tells its
-// *keepers* of each new history, each deletion and each step of expiry. After all its replicas have restarted,
-// it answers no read until it has asked them.
+// One whose folders are all replaced by older ones learns of that from other shards: see endings.go.
 
 // A Cluster is how a leader reaches the other shards.
 type Cluster interface {
@@ -50,7 +47,8 @@ func (r *Replica) MustCatchUp() bool { return r.machine.mustCatchUp() }
 
 func (m *Machine) mustCatchUp() bool {
 	shown := m.shown.Load()
-	return shown.closed || shown.usesRows && (!m.confirmed.Load() || !m.hasTold(m.removals()))
+	endedAt, _, told := m.lastEndings()
+	return shown.closed || shown.usesRows && (!m.confirmed.Load() || told < endedAt)
 }
 
 // CatchingUp returns nil unless the shard has gone back, and has yet to catch up.
@@ -67,7 +65,7 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		return errors.New("the replica does not lead yet")
 	}
 	c := &catcher{Replica: r, Cluster: cluster, began: r.machine.shown.Load(), layout: topology.FirstLayout(cluster.FirstShards())}
-	c.own = progress{c.began.recovery, r.machine.removals()}
+	c.own = r.machine.progress()
 	if c.began.stage == Settled && !r.machine.confirmed.Load() {
 		if err := c.check(ctx); err != nil {
 			return err
@@ -87,6 +85,9 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 			return err
 		}
 	}
+	if err := c.tell(ctx); err != nil { // likewise
+		return err
+	}
 	if r.machine.shown.Load().stage == Unchecked {
 		if err := c.mergeDoubles(ctx); err != nil {
 			return err
@@ -96,17 +97,7 @@ func (r *Replica) CatchUp(ctx context.Context, cluster Cluster) error {
 		}
 		r.machine.config.Logger.Info("the shard has caught up with the placement of series", "seriesHandedOver", c.handedOver)
 	}
-	if r.machine.hasTold(c.own.removals) {
-		return nil
-	}
-	err := c.everyKeeper(func(shard int) error {
-		_, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Tell{}})
-		return err
-	})
-	if err == nil {
-		r.machine.told.Store(new(c.own.removals))
-	}
-	return err
+	return nil
 }
 
 // A catcher makes one attempt.
@@ -166,27 +157,21 @@ func (c *catcher) everyKeeper(do func(shard int) error) error {
 	return do(settings.DecidingShard)
 }
 
-// check has the shard catch up if a keeper has heard of a history, a deletion or an expiry that the shard knows nothing of.
+// check has the shard catch up if a keeper has heard of a history or an ending that the shard knows nothing of.
 func (c *catcher) check(ctx context.Context) error {
 	errGoneBack := errors.New("the shard has gone back")
-	var untold atomic.Bool
 	err := c.everyKeeper(func(shard int) error {
 		answer, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Check{}})
 		switch heard := progressOf(answer.GetHeard()); {
 		case err != nil:
 			return err
-		case answer.Heard != nil && (heard.recovery != c.own.recovery || heard.exceed(c.own.removals)), c.ID == settings.DecidingShard && c.hasForgotten(answer):
+		case answer.Heard != nil && (heard.recovery != c.own.recovery || heard.telling > c.own.telling), c.ID == settings.DecidingShard && c.hasForgotten(answer):
 			return errGoneBack
-		case c.own.exceed(heard.removals):
-			untold.Store(true)
 		}
 		return nil
 	})
-	switch {
-	case err == errGoneBack:
+	if err == errGoneBack {
 		return c.step(ctx, &shardpb.Step{Doubt: true})
-	case err == nil && !untold.Load():
-		c.machine.told.Store(new(c.own.removals))
 	}
 	return err
 }
@@ -258,6 +243,9 @@ func (c *catcher) gather(ctx context.Context) error {
 			}
 			latest, after = max(latest, answer.Epoch), answer.MoreAfter
 			c.mu.Unlock()
+			if after == nil && Stage(answer.Stage) != Behind { // or else it is about to leave a note itself
+				return c.step(ctx, &shardpb.Step{Epoch: epoch, Heard: answer.Heard})
+			}
 		}
 		return nil
 	})

@@ -228,6 +228,7 @@ func (a *entryWriter) eraseSeries(proposed *shardpb.Deletion) {
 		return
 	}
 	a.awaitFlush() // as for a split
+	a.noteEnding()
 	for _, p := range parts {
 		p.erase(a, ids)
 	}

@@ -69,9 +69,10 @@ func (f *fence) gravesWith(keeps func(key placement.ID, until int64, hash topolo
 	return kept
 }
 
-// follow drops the graves that a seal has passed.
-func (f *fence) follow(seal int64) {
-	if f.firstGraveEnds <= seal {
+// endGraves drops those that the seal has passed.
+func (m *Machine) endGraves() {
+	if f, seal := &m.fence, m.seal.through; f.firstGraveEnds <= seal {
+		m.noteEnding()
 		f.setGraves(f.gravesWith(func(_ placement.ID, until int64, _ topology.Hash) bool { return until > seal }))
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"runtime/debug"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
@@ -24,6 +25,9 @@ func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.L
 		return nil, err
 	}
 	answer, err := r.machine.locate(q)
+	if err == nil && slices.Contains(answer.Present, false) {
+		answer.Provisional = r.awaitTold(ctx) != nil
+	}
 	return answer, r.unavailableIfDamaged(err)
 }
 

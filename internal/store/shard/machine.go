@@ -122,8 +122,8 @@ type Machine struct {
 	// A replica is confirmed once it, or a leader that it follows, has found that the shard has not gone back unawares.
 	// With rows it answers no read until then, unless it was serving when they began. These are no part of the state: see catchup.go.
 	confirmed, servedWithoutRows atomic.Bool
-	told                         atomic.Pointer[removals] // see hasTold
-	heardConfirmed               bool                     // by the last entry
+	ending                       sync.Mutex // see mayEndSeries
+	heardConfirmed               bool       // by the last entry
 
 	uptime atomic.Pointer[feed.Uptime] // follows the seal's clock, and is no part of the state
 

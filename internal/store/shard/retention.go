@@ -8,7 +8,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
-	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 // expire hides, shows again and deletes samples, as of an entry. That is no change for the
@@ -74,10 +73,8 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
 
 func (m *Machine) expireSamples() {
-	stored := m.db.Count(samples.StoredSeries)
 	m.limiter.beforeExpiry(m.expiry.deleted)
-	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
-	if m.db.Count(samples.StoredSeries) < stored {
+	if m.mayEndSeries(func() { m.db.Expire(m.expiry.hidden(), m.expiry.deleted) }) {
 		m.makeRoom()
 	}
 }

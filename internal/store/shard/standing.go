@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
-	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
@@ -52,55 +50,8 @@ func (m *Machine) isUnconfirmed(last *shownEntry, serving bool) bool {
 // standing is the part of the fence that says so. Each of its first two fields names a history by its replica.Entry.Recovery.
 type standing struct {
 	hasRowsIn, checkedIn uint64
-	writtenAt            uint64           // the index of the last entry with records that came while the shard was not settled
-	heard                map[int]progress // the last that each other shard has told this one
-	heardDeletion        int64            // the latest that any has ever told
-}
-
-// A progress is what a shard leaves with others, so that it can tell if all its disks have gone back.
-type progress struct {
-	recovery uint64
-	removals
-}
-
-// removals say how far a shard has got in ending series, which may then begin on another.
-type removals struct {
-	deletedAt     int64 // see Machine.latestDeletion
-	expiredBefore int64 // see expiry.lacksBefore; 0 if that is earlier
-}
-
-func (m *Machine) removals() removals {
-	return removals{m.latestDeletion(), max(m.shownPolicy.Load().LacksBefore, 0)}
-}
-
-// hasTold reports whether this replica knows the shard's keepers to have heard of just these.
-func (m *Machine) hasTold(r removals) bool { return *cmp.Or(m.told.Load(), &removals{}) == r }
-
-func (r removals) exceed(other removals) bool {
-	return r.deletedAt > other.deletedAt || r.expiredBefore > other.expiredBefore
-}
-
-func progressOf(p *shardpb.Progress) progress {
-	return progress{p.GetRecovery(), removals{p.GetDeletedAt(), p.GetExpiredBefore()}}
-}
-
-func (p progress) proto(shard int) *shardpb.Progress {
-	return &shardpb.Progress{Shard: uint32(shard), Recovery: p.recovery, DeletedAt: p.deletedAt, ExpiredBefore: p.expiredBefore}
-}
-
-// latestDeletion returns the stamp of the shard's last deletion. The deciding shard also counts those that it has
-// heard of, since the shards that share its stores may go back with it.
-func (m *Machine) latestDeletion() int64 {
-	m.fence.mu.RLock()
-	defer m.fence.mu.RUnlock()
-	if m.config.Shard == settings.DecidingShard {
-		return max(m.lastDeletion.Load().stamp, m.fence.heardDeletion)
-	}
-	return m.lastDeletion.Load().stamp
-}
-
-func (s *standing) hear(p *shardpb.Progress) {
-	s.heard[int(p.Shard)], s.heardDeletion = progressOf(p), max(s.heardDeletion, p.DeletedAt)
+	writtenAt            uint64 // the index of the last entry with records that came while the shard was not settled
+	endings
 }
 
 func (s *standing) stageIn(recovery uint64) Stage {
@@ -116,7 +67,7 @@ func (s *standing) stageIn(recovery uint64) Stage {
 func (a *entryWriter) stage() Stage { return a.fence.stageIn(a.inRecovery) }
 
 func (s *standing) proto() *shardpb.Standing {
-	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt, HeardDeletion: s.heardDeletion}
+	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt, EndedAt: s.endedAt, Telling: s.telling, Told: s.told}
 	for _, shard := range slices.Sorted(maps.Keys(s.heard)) {
 		p.Heard = append(p.Heard, s.heard[shard].proto(shard))
 	}
@@ -124,9 +75,9 @@ func (s *standing) proto() *shardpb.Standing {
 }
 
 func standingOf(p *shardpb.Standing) standing {
-	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), map[int]progress{}, p.GetHeardDeletion()}
+	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), endings{p.GetEndedAt(), p.GetTelling(), p.GetTold(), map[int]progress{}}}
 	for _, heard := range p.GetHeard() {
-		s.hear(heard)
+		s.heard[int(heard.Shard)] = progressOf(heard)
 	}
 	return s
 }
@@ -145,10 +96,11 @@ func (a *entryWriter) takeStep(body []byte) error {
 		a.awaitFlush()
 		a.upper.Store(nil)
 	}
-	if !a.fence.takeStep(&step, rows, a.inRecovery) {
+	if !a.fence.takeStep(&step, rows, a.inRecovery, a.index) {
 		return nil
 	}
 	if y := step.Yield; y != nil {
+		a.noteEnding()
 		a.eraseSeries(y.Series)
 		a.fence.dropGraves(y.Graves)
 	}
@@ -157,12 +109,12 @@ func (a *entryWriter) takeStep(body []byte) error {
 }
 
 // takeStep does all of a step but its Yield, and reports whether the step still holds.
-func (f *fence) takeStep(step *shardpb.Step, rows map[placement.ID]*placement.Row, recovery uint64) bool {
+func (f *fence) takeStep(step *shardpb.Step, rows map[placement.ID]*placement.Row, recovery, index uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.epoch = max(f.epoch, step.Epoch)
 	if step.Heard != nil {
-		f.hear(step.Heard)
+		f.hear(step.Heard, step.Epoch != 0, index)
 	}
 	if step.Doubt {
 		f.hasRowsIn, f.checkedIn = doubted, doubted
@@ -175,6 +127,7 @@ func (f *fence) takeStep(step *shardpb.Step, rows map[placement.ID]*placement.Ro
 			f.put(row)
 		}
 	}
+	f.telling, f.told = max(f.telling, step.Telling), max(f.told, step.Told)
 	if step.HasRows {
 		f.hasRowsIn = recovery
 	}

@@ -481,7 +481,7 @@ type Answer struct {
 	MoreAfter     *placementpb.ID        `protobuf:"bytes,6,opt,name=more_after,json=moreAfter,proto3" json:"more_after,omitempty"` // if there is another page
 	Present       []bool                 `protobuf:"varint,7,rep,packed,name=present,proto3" json:"present,omitempty"`
 	Index         uint64                 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"` // of the entry of a handover
-	Heard         *Progress              `protobuf:"bytes,9,opt,name=heard,proto3" json:"heard,omitempty"`  // answers a Check, if the caller has ever told any
+	Heard         *Progress              `protobuf:"bytes,9,opt,name=heard,proto3" json:"heard,omitempty"`  // answers a Check, if the caller has ever told any. After a Gather it is the shard's own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -592,6 +592,8 @@ type Step struct {
 	Yield         *Yield             `protobuf:"bytes,7,opt,name=yield,proto3" json:"yield,omitempty"`
 	Checked       bool               `protobuf:"varint,8,opt,name=checked,proto3" json:"checked,omitempty"`
 	ReadAt        uint64             `protobuf:"varint,9,opt,name=read_at,json=readAt,proto3" json:"read_at,omitempty"` // has_rows and yield do nothing if the shard has taken records since this index
+	Telling       uint64             `protobuf:"varint,10,opt,name=telling,proto3" json:"telling,omitempty"`            // the shard is about to tell its keepers of the endings up to this index
+	Told          uint64             `protobuf:"varint,11,opt,name=told,proto3" json:"told,omitempty"`                  // and they have all heard of these
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -685,6 +687,20 @@ func (x *Step) GetChecked() bool {
 func (x *Step) GetReadAt() uint64 {
 	if x != nil {
 		return x.ReadAt
+	}
+	return 0
+}
+
+func (x *Step) GetTelling() uint64 {
+	if x != nil {
+		return x.Telling
+	}
+	return 0
+}
+
+func (x *Step) GetTold() uint64 {
+	if x != nil {
+		return x.Told
 	}
 	return 0
 }
@@ -783,7 +799,7 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"more_after\x18\x06 \x01(\v2\x14.fanout.placement.IDR\tmoreAfter\x12\x18\n" +
 	"\apresent\x18\a \x03(\bR\apresent\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12,\n" +
-	"\x05heard\x18\t \x01(\v2\x16.fanout.shard.ProgressR\x05heard\"\xa0\x02\n" +
+	"\x05heard\x18\t \x01(\v2\x16.fanout.shard.ProgressR\x05heard\"\xce\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x05heard\x18\x02 \x01(\v2\x16.fanout.shard.ProgressR\x05heard\x12\x14\n" +
@@ -793,7 +809,10 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"\bhas_rows\x18\x06 \x01(\bR\ahasRows\x12)\n" +
 	"\x05yield\x18\a \x01(\v2\x13.fanout.shard.YieldR\x05yield\x12\x18\n" +
 	"\achecked\x18\b \x01(\bR\achecked\x12\x17\n" +
-	"\aread_at\x18\t \x01(\x04R\x06readAt\"d\n" +
+	"\aread_at\x18\t \x01(\x04R\x06readAt\x12\x18\n" +
+	"\atelling\x18\n" +
+	" \x01(\x04R\atelling\x12\x12\n" +
+	"\x04told\x18\v \x01(\x04R\x04told\"d\n" +
 	"\x05Yield\x12.\n" +
 	"\x06series\x18\x01 \x01(\v2\x16.fanout.shard.DeletionR\x06series\x12+\n" +
 	"\x06graves\x18\x02 \x03(\v2\x13.fanout.shard.GraveR\x06gravesB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"

@@ -439,7 +439,9 @@ type Standing struct {
 	CheckedIn     uint64                 `protobuf:"varint,2,opt,name=checked_in,json=checkedIn,proto3" json:"checked_in,omitempty"`
 	WrittenAt     uint64                 `protobuf:"varint,3,opt,name=written_at,json=writtenAt,proto3" json:"written_at,omitempty"`
 	Heard         []*Progress            `protobuf:"bytes,4,rep,name=heard,proto3" json:"heard,omitempty"`
-	HeardDeletion int64                  `protobuf:"varint,5,opt,name=heard_deletion,json=heardDeletion,proto3" json:"heard_deletion,omitempty"`
+	EndedAt       uint64                 `protobuf:"varint,6,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
+	Telling       uint64                 `protobuf:"varint,7,opt,name=telling,proto3" json:"telling,omitempty"`
+	Told          uint64                 `protobuf:"varint,8,opt,name=told,proto3" json:"told,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -502,9 +504,23 @@ func (x *Standing) GetHeard() []*Progress {
 	return nil
 }
 
-func (x *Standing) GetHeardDeletion() int64 {
+func (x *Standing) GetEndedAt() uint64 {
 	if x != nil {
-		return x.HeardDeletion
+		return x.EndedAt
+	}
+	return 0
+}
+
+func (x *Standing) GetTelling() uint64 {
+	if x != nil {
+		return x.Telling
+	}
+	return 0
+}
+
+func (x *Standing) GetTold() uint64 {
+	if x != nil {
+		return x.Told
 	}
 	return 0
 }
@@ -513,8 +529,7 @@ type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Recovery      uint64                 `protobuf:"varint,2,opt,name=recovery,proto3" json:"recovery,omitempty"`
-	DeletedAt     int64                  `protobuf:"varint,3,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
-	ExpiredBefore int64                  `protobuf:"varint,4,opt,name=expired_before,json=expiredBefore,proto3" json:"expired_before,omitempty"`
+	Telling       uint64                 `protobuf:"varint,5,opt,name=telling,proto3" json:"telling,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,16 +578,9 @@ func (x *Progress) GetRecovery() uint64 {
 	return 0
 }
 
-func (x *Progress) GetDeletedAt() int64 {
+func (x *Progress) GetTelling() uint64 {
 	if x != nil {
-		return x.DeletedAt
-	}
-	return 0
-}
-
-func (x *Progress) GetExpiredBefore() int64 {
-	if x != nil {
-		return x.ExpiredBefore
+		return x.Telling
 	}
 	return 0
 }
@@ -1768,21 +1776,21 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05Grave\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x03key\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xbd\x01\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xdf\x01\n" +
 	"\bStanding\x12\x1e\n" +
 	"\vhas_rows_in\x18\x01 \x01(\x04R\thasRowsIn\x12\x1d\n" +
 	"\n" +
 	"checked_in\x18\x02 \x01(\x04R\tcheckedIn\x12\x1d\n" +
 	"\n" +
 	"written_at\x18\x03 \x01(\x04R\twrittenAt\x12,\n" +
-	"\x05heard\x18\x04 \x03(\v2\x16.fanout.shard.ProgressR\x05heard\x12%\n" +
-	"\x0eheard_deletion\x18\x05 \x01(\x03R\rheardDeletion\"\x82\x01\n" +
+	"\x05heard\x18\x04 \x03(\v2\x16.fanout.shard.ProgressR\x05heard\x12\x19\n" +
+	"\bended_at\x18\x06 \x01(\x04R\aendedAt\x12\x18\n" +
+	"\atelling\x18\a \x01(\x04R\atelling\x12\x12\n" +
+	"\x04told\x18\b \x01(\x04R\x04told\"V\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
-	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x1d\n" +
-	"\n" +
-	"deleted_at\x18\x03 \x01(\x03R\tdeletedAt\x12%\n" +
-	"\x0eexpired_before\x18\x04 \x01(\x03R\rexpiredBefore\"P\n" +
+	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x18\n" +
+	"\atelling\x18\x05 \x01(\x04R\atelling\"P\n" +
 	"\n" +
 	"Tombstones\x12\x16\n" +
 	"\x06hashes\x18\x01 \x03(\x06R\x06hashes\x12\x14\n" +
