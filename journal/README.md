@@ -35,6 +35,8 @@ Add a line here for each new entry; a test checks that.
 | [930](930-promise-absence-only-after-telling.md) | Promise to lack a series only after other shards have heard of its end |
 | [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md) | All disks of a shard go back across the end of a series that it had not told of |
 | [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series |
+| [910](910-take-turns-at-a-query-nodes-cores.md) | Take turns at a query node's cores |
+| [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series (open) |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |
 | [782](782-give-each-fault-cores-of-its-own.md) | Give each fault cores of its own, and keep `make test` quick |

@@ -117,7 +117,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		n.rpc.Handle(tenancy.MethodSpent, tenants.ServeSpent)
 	}
 	writes := ingest.New(ingest.Config{
-		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay, AwaitVersion: reads.AwaitVersion, Settings: reads.Watcher.Settings,
+		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay, ReadWithin: reads.ReadWithin, AwaitVersion: reads.AwaitVersion, Settings: reads.Watcher.Settings,
 		Splits: reads, Holders: reads.Holders, Pending: reads.HAPending, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, HASites: f.haSites, Metadata: described, Exemplars: traced,
 		OTLP: otlp.Options{Naming: &f.otlp.OTLPConfig, StrategyChosen: f.otlp.strategyChosen, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})

@@ -45,10 +45,8 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 			}
 			r.Start, r.End = now.UnixMilli(), now.UnixMilli()
 		}
-		if r.Step > 0 { // an instant query may be a rule's
-			if err := s.Query.AwaitStart(ctx, r.Options); err != nil {
-				return query.Stats{}, err
-			}
+		if err := s.Query.AwaitStart(ctx, r.Options, r.Step > 0); err != nil {
+			return query.Stats{}, err
 		}
 		result, err := s.Query.Query(ctx, r, c.account)
 		if err != nil {

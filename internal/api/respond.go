@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/running"
 )
@@ -47,6 +48,9 @@ func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bu
 func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		tenants, err := s.tenantsOf(r)
+		if err == nil && ingest.HasLeftUnread(r.Context()) { // as most have that a node finds after a pause
+			err = context.Canceled
+		}
 		if err != nil {
 			writeFailure(w, err)
 			return

@@ -56,6 +56,16 @@ func WithSocket(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 
+// HasLeftUnread reports whether the client of a request gave up while that lay in its socket. The server would find out only after the work had begun.
+func HasLeftUnread(ctx context.Context) bool {
+	socket, ok := ctx.Value(socketKey{}).(syscall.Conn)
+	if !ok {
+		return false
+	}
+	unread, closed := askSocket(socket)
+	return closed && unread >= lastChance
+}
+
 // sendingOf takes the context of a request whose body has yet to be read.
 func (p *pulse) sendingOf(ctx context.Context) sending {
 	s := sending{arrived: p.beat(), sender: ctx}

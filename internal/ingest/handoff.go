@@ -176,7 +176,7 @@ func (in arrival) isPlain() bool { return in.tenant.IsZero() && in.Translation =
 // choose returns the helper for a request, or "" if this node should do the work.
 func (h *handoff) choose(in arrival) string {
 	switch {
-	case h == nil, in.backfill, in.bytes < leastHandOffBytes, in.bytes > mostHandOffBytes, h.router.crowded():
+	case h == nil, in.backfill, in.bytes < leastHandOffBytes, in.bytes > mostHandOffBytes, h.router.full():
 		return ""
 	case h.router.tenants.NearsRate(in.tenant): // A helper's refusal would count against the helper.
 		return ""
@@ -304,7 +304,7 @@ func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Sc
 	account := h.router.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	header := http.Header{}
-	status, err := h.router.take(arrival{Protocol: p, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
+	status, err := h.router.take(arrival{Protocol: p, ctx: ctx, body: bytes.NewReader(d.B), tenant: sender, address: address, account: account, header: header, sent: sent, handedOff: ctx})
 	if errors.Is(err, errGivenBack) {
 		return nil, nil
 	}

@@ -93,7 +93,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p decode.Proto
 		return refuseBody(decode.ErrTooLarge)
 	}
 	in := arrival{
-		Protocol: p, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
+		Protocol: p, ctx: ctx, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
 		tenant: sender, address: req.RemoteAddr, backfill: backfill, account: account, header: w.Header(), sent: sent,
 	}
 	if helper := r.handoff.choose(in); helper != "" {
@@ -105,6 +105,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p decode.Proto
 // An arrival is a request whose body has yet to be read.
 type arrival struct {
 	decode.Protocol
+	ctx      context.Context // ends once nobody waits for the answer
 	body     io.Reader
 	bytes    int64 // of the body, if its sender has told this node
 	tenant   tenant.Scope
@@ -126,10 +127,12 @@ func (r *Router) take(in arrival) (status int, err error) {
 		defer r.noteStrain(-1)
 	}
 	var samples *request
-	err = in.Read(in.body, in.account, func() *decode.Decoder {
+	body := &turnTaker{Reader: in.body, router: r, ctx: in.ctx}
+	defer body.endTurn()
+	err = in.Read(body, in.account, func() *decode.Decoder {
 		samples = newRequest(r.leaders.Splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
-		samples.metadataTable = r.metadata
+		samples.metadataTable, samples.body = r.metadata, body
 		return decode.New(samples, decode.Source{HA: r.ha, HASites: r.haSites, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
 	})
 	if samples != nil {

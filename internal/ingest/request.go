@@ -47,6 +47,7 @@ type request struct {
 	limit          int64 // on used
 	deadline       time.Time
 	sent           sending
+	body           *turnTaker      // may be nil
 	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
 	needsGrants    bool   // for its new series

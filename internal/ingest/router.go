@@ -78,6 +78,8 @@ type Config struct {
 	CoreWaits func() (count uint64, total time.Duration)
 	// Starved, unless it is nil, is called a few times a second while writes are slow for want of cores.
 	Starved func()
+	// ReadWithin, unless it is nil, reports whether this node has had a client's read in the last so long.
+	ReadWithin func(time.Duration) bool
 	// With a Server, this node can hand requests off to the other query nodes of the Topology, and takes theirs.
 	Name     string
 	Server   *transport.Server
@@ -115,6 +117,7 @@ type Router struct {
 	flows                       flows
 	complain, complainOfDelay   rate.Sometimes
 	strain                      strainMeter
+	turns                       *coreTurns
 	starved                     func()
 	awaitVersion                func(time.Duration) error // may be nil
 	handoff                     *handoff                  // may be nil
@@ -147,6 +150,7 @@ func New(config Config) *Router {
 		complain: rate.Sometimes{Interval: 10 * time.Second},
 		strain:   strainMeter{coreWaits: config.CoreWaits},
 		starved:  config.Starved,
+		turns:    newCoreTurns(config.ReadWithin),
 
 		awaitVersion:    config.AwaitVersion,
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},
@@ -251,6 +255,7 @@ func (r *Router) commit(samples *request, timeout time.Duration) error {
 		samples.dealExemplar(int32(i))
 	}
 	r.flows.join(samples)
+	samples.body.endTurn()
 	r.carry(samples)
 
 	var failed []int
@@ -314,6 +319,7 @@ func (r *Router) backfill(samples *request) error {
 	if err := r.prepare(samples); err != nil {
 		return err
 	}
+	samples.body.endTurn()
 	if err := r.placeAll(samples, backfillTimeout); err != nil {
 		return err
 	}

@@ -28,7 +28,9 @@ func TestARequestIsAsOldAsItsSocketSays(t *testing.T) {
 	require.Less(t, time.Since(ask().earliest()), longestTransit)
 
 	require.False(t, ask().isAbandoned())
+	require.False(t, HasLeftUnread(WithSocket(t.Context(), socket)))
 	require.NoError(t, sender.Close())
 	require.Eventually(t, func() bool { return time.Since(ask().earliest()) >= longestTransit }, time.Minute, time.Millisecond)
 	require.True(t, ask().isAbandoned())
+	require.True(t, HasLeftUnread(WithSocket(t.Context(), socket)))
 }

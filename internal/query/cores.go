@@ -16,10 +16,16 @@ func ShortOfCores() bool {
 	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
 }
 
-// AwaitStart waits until this node's cores can take another of a client's range queries.
-func (n *Node) AwaitStart(ctx context.Context, o Options) error {
-	return n.queue.AwaitStart(ctx, o.Tenants, o.Client)
+// AwaitStart waits until this node's cores can take another of a client's reads, which may be a range query.
+func (n *Node) AwaitStart(ctx context.Context, o Options, isRange bool) error {
+	if isRange {
+		return n.queue.AwaitStart(ctx, o.Tenants, o.Client)
+	}
+	return n.queue.AwaitQuickStart(ctx, o.Tenants, o.Client)
 }
+
+// ReadWithin reports whether a client's read has asked to begin in the last d.
+func (n *Node) ReadWithin(d time.Duration) bool { return n.queue.ReadWithin(d) }
 
 // GiveWay holds reads back for a while, since writes are waiting for this node's cores.
 func (n *Node) GiveWay() { n.queue.GiveWay() }

@@ -144,7 +144,7 @@ func New(config Config) *Node {
 	n.dispatcher = dispatch.New(dispatch.Config{
 		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout,
 	})
-	n.queue.PutOff = n.putOff
+	n.queue.PutOff, n.queue.ShortOfCores = n.putOff, config.ShortOfCores
 	n.keepTopology(config.Topology)
 	config.Server.Handle(feed.MemoryMethod, n.ServeMemory)
 	config.Server.InTurn(feed.MemoryMethod)

@@ -6,6 +6,7 @@
 //
 //	request.go   what is known of the query that work is for
 //	admit.go     a fragment's way through the queue
+//	start.go     reads begin only as fast as this node has cores for them
 //	sites.go     fragments for few stores wait apart from those for others
 //	window.go    how much of a class may be on the stores at once, by their delay
 //	review.go    what is done every few milliseconds while work waits
@@ -31,15 +32,18 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 )
 
-// A Queue has a lane for each class of read, one for this node's memory, and three for its cores. It is safe for concurrent use.
+// A Queue has a lane for each class of read, one for this node's memory, and four for its cores. It is safe for concurrent use.
 type Queue struct {
 	// PutOff, unless it is nil, tells the stores that nobody waits for a ticket's jobs. It must not block.
 	PutOff func(scatter.Ticket)
+	// ShortOfCores, unless it is nil, reports whether many goroutines wait for a core just now.
+	ShortOfCores func() bool
 
 	crowd         func() int
 	processorTime func() time.Duration // of this process
 	yield         func()               // runtime.Gosched, but for tests
 	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
+	readAt        atomic.Int64         // when a read last asked to begin, likewise
 	gaveWay       prometheus.Counter
 
 	mu        sync.Mutex
@@ -56,13 +60,14 @@ type Queue struct {
 const (
 	memoryLane = scatter.Classes + iota
 	startLane
+	quickStartLane
 	replyLane
 	rowsLane
 )
 
 // shortBounds has each lane's bound in an overload.
 var shortBounds = [rowsLane + 1]time.Duration{
-	scatter.Rule: usualBound, scatter.Refresh: usualBound, // these are refused last
+	scatter.Rule: usualBound, scatter.Refresh: usualBound, quickStartLane: usualBound, // these are refused last
 	scatter.Light:     750 * time.Millisecond, // a heavy read of a new shape waits here first, and must still be refused in time
 	scatter.LargeRule: pressedWait, scatter.Heavy: pressedWait, scatter.Heavier: pressedWait, scatter.Heaviest: pressedWait, memoryLane: pressedWait,
 	startLane: 500 * time.Millisecond, // so that a later lane can still refuse in time
@@ -164,6 +169,8 @@ func (l *lane) init(class scatter.Class) {
 		l.name = "memory"
 	case startLane:
 		l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
+	case quickStartLane:
+		l.name, l.size = "quick-start", float64(startsPerCore*runtime.GOMAXPROCS(0))
 	case replyLane:
 		l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
 	case rowsLane:
@@ -264,21 +271,6 @@ func (q *Queue) ShortOfMemory(site Site) {
 // that, they would all begin, and all run out of memory. The caller must call done.
 func (q *Queue) AwaitMemory(ctx context.Context, r *Request, bytes int64) (done func(), _ error) {
 	return q.hold(ctx, &q.lanes[memoryLane], r, bytes)
-}
-
-// startsPerCore is how many range queries may begin while each goroutine that waits for a core has one turn.
-const startsPerCore = 8
-
-// AwaitStart waits until this node's cores can take another range query. Most of a request's work waits in no queue but Go's, which
-// refuses nothing, and holds up writes and rules with it. So a request keeps its place here until it has been once through that queue. The
-// longer that is, the fewer begin, and the excess waits in this lane.
-func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client string) error {
-	leave, err := q.hold(ctx, &q.lanes[startLane], &Request{Tenants: tenants, Client: client, Arrived: time.Now()}, 1)
-	if err == nil {
-		q.yield()
-		leave()
-	}
-	return err
 }
 
 // AwaitCore waits until a client's reply may be encoded. Replies and shared rows

@@ -24,19 +24,19 @@ func (c concession) share() float64 {
 	return 1 - max(time.Until(c.endsAt), 0).Seconds()/recoveryTime.Seconds()
 }
 
-func (c *concession) deepen() {
-	left := max(c.share()*keptShare, leastShare)
+func (c *concession) deepen(kept float64) {
+	left := max(c.share()*kept, leastShare)
 	c.endsAt = time.Now().Add(time.Duration((1 - left) * float64(recoveryTime)))
 }
 
-// GiveWay says that this node's writes are slow, and that its goroutines wait for cores. Fewer range queries then begin, and fewer
+// GiveWay says that this node's writes are slow, and that its goroutines wait for cores. Fewer reads then begin, and fewer
 // replies are worked on at once. The windows halve too, since each fragment's replies are merged here.
 func (q *Queue) GiveWay() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.gaveWay.Inc()
-	q.lanes[startLane].concession.deepen()
-	q.lanes[replyLane].concession.deepen()
+	q.narrowStarts(keptShare)
+	q.lanes[replyLane].concession.deepen(keptShare)
 	for lanes := range q.bySite() {
 		halve(lanes)
 	}

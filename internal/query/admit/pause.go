@@ -43,6 +43,7 @@ func (q *Queue) noteProgress() {
 func (q *Queue) lookForPause(now time.Time) {
 	if q.wasPaused(now) {
 		q.wokeAt = now
+		q.narrowStarts(leastShare)
 	}
 	q.awakeAt, q.usedWhenAwake = now, q.processorTime()
 }

@@ -23,6 +23,7 @@ func (q *Queue) review() {
 	now := time.Now()
 	q.reviewing = false
 	q.shareLeast()
+	q.reviewStarts()
 	urgentEverywhere := urgentWorkQueues(q.lanes[:], now)
 	for lanes := range q.bySite() {
 		q.reviewSite(lanes, urgentEverywhere || urgentWorkQueues(lanes, now), now)

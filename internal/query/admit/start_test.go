@@ -1,0 +1,69 @@
+package admit
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+)
+
+// startPile has so many reads ask to begin at once, while a pass of Go's queue takes 100 ms. It returns how many have begun so far.
+func startPile(t *testing.T, n *node, reads int, await func(context.Context, tenant.Scope, string) error) *atomic.Int64 {
+	n.yield = func() { time.Sleep(100 * ms) }
+	begun := new(atomic.Int64)
+	for range reads {
+		n.reads.Go(func() {
+			if await(t.Context(), tenant.Scope{}, "a") == nil {
+				begun.Add(1)
+			}
+		})
+	}
+	return begun
+}
+
+func TestFewerReadsBeginWhileGosQueueIsLong(t *testing.T) {
+	for short, wanted := range map[bool]float64{false: 1, true: leastShare} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.ShortOfCores = func() bool { return short }
+			usual := n.lanes[quickStartLane].size
+			begun := startPile(t, n, 10*int(usual), n.AwaitQuickStart)
+			time.Sleep(450 * ms)
+			before := begun.Load()
+			time.Sleep(400 * ms)
+			require.InEpsilon(t, 4*usual*wanted, begun.Load()-before, 0.1)
+			n.reads.Wait()
+		})
+	}
+}
+
+func TestAPileIsTakenUpSlowlyAfterAPause(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.processorTime = func() time.Duration { return 0 }
+		n.noteAwake()
+		time.Sleep(2 * shortestPause)
+		usual := n.lanes[startLane].size
+		begun := startPile(t, n, int(usual), n.AwaitStart)
+		time.Sleep(150 * ms)
+		require.EqualValues(t, usual*leastShare, begun.Load())
+		n.reads.Wait()
+		require.EqualValues(t, usual, begun.Load())
+	})
+}
+
+func TestAnInstantQueryWaitsBehindNoRangeQuery(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		startPile(t, n, 5*int(n.lanes[startLane].size), n.AwaitStart)
+		time.Sleep(ms)
+		asked := time.Now()
+		require.NoError(t, n.AwaitQuickStart(t.Context(), tenant.Scope{}, "a"))
+		require.Equal(t, 100*ms, time.Since(asked))
+		require.True(t, n.ReadWithin(time.Second))
+		n.reads.Wait()
+		time.Sleep(time.Second)
+		require.False(t, n.ReadWithin(time.Second))
+	})
+}

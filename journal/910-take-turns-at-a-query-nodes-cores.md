@@ -1,0 +1,34 @@
+# Take turns at a query node's cores
+
+This adds to [357](357-hand-writes-off-from-a-starved-query-node.md) and [853](853-what-holds-writes-up-under-a-flood-of-reads.md).
+
+## Problem, and how we knew
+
+[At full size](890-windows-at-full-size.md) one query node lost half of its cores. Its memory rose to 8 GiB, and cached panels waited up to 20 s. Two thirds of its CPU was decoding writes, all at once.
+The reverse showed in the fault `pause-query`, with the race detector: a node woke to hundreds of reads, most of whose clients had left, and its writes took 5.5 s.
+
+Both are Go's run queue, which has no priorities. In a trace of the second case, on three busy cores, 100 to 315 goroutines were runnable, and a timer of 100 ms took up to 330. A write passes through that queue dozens of times.
+Another 500 goroutines waited for three mutexes that are held for a microsecond: once the queue is long, each hand-over of a mutex waits in it too.
+
+## Choice
+
+Keep that queue short from both sides, and let the excess wait where it holds little.
+
+- **Writes take turns at decoding.** The wait for a turn counts as a wait for a core when a node compares itself with its peers. It does not count for giving way, since reads are not its cause.
+- **A node hands off until it is full,** and no longer only until it is crowded. A starved node became crowded because it was slow, and then stopped shedding. We found that by reading, and did not measure it apart.
+- **All queries and look-ups wait to begin,** not only range queries. The lanes narrow by the length of the run queue, and at once after a pause. Before, only slow writes of over 4 KiB narrowed them.
+- **A read whose client has left is dropped** by the state of its socket, as a write already was.
+
+Two query nodes have two threads each. One shares its two cores with four busy loops; the other shares two with three stores and the generator. They get 70 writes a second, of 1,500 series with long labels, and 100 cached panels.
+The builds ran in turn for 15 s each. The machine was busy, and its host took a fifth of it. No answers were checked.
+
+| | Panels' p99 in the first 5 s, ms | After that | Writes' p99, ms | The slow node's peak, MB |
+| --- | --- | --- | --- | --- |
+| Before | 1,100; 1,822 | 653; 754 | 1,653; 2,758 | 926; 1,056 |
+| **Turns for writes** | 159; 106 | 174; 133 | 816; 665 | 736; 669 |
+
+**It costs** a timer for each write, and a system call for each read. A write may wait 100 ms longer while a core stands idle for reads.
+
+## Not built
+
+A 503 before the body is read. A body that waits holds a tenth of what it will when decoded, and a refusal would hold the seal back and have the sender send it again.
