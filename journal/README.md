@@ -391,6 +391,7 @@ Add a line here for each new entry; a test checks that.
 | [806](806-the-words-of-a-bad-file.md) | The words of a bad file delay other texts |
 | [807](807-texts-that-exchange-rules-change-together.md) | Texts that exchange rules change together |
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
+| [980](980-cut-shorter-retentions-out-of-shared-blocks.md) | Cut shorter retentions out of shared blocks |
 
 ## What the bugs taught
 

@@ -142,6 +142,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		reads.PersistCache(running, filepath.Join(n.data, "cache"), api.ThisBuild().FanoutVersion, n.log)
 	})
 	chores.Go(func() { writes.Admin().KeepVersion(running, reads.Watcher, n.current.Load) })
+	chores.Go(func() { writes.Admin().KeepCutting(running, reads.Watcher) })
 	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,

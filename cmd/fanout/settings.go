@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -11,6 +12,7 @@ import (
 	"github.com/alecthomas/kingpin/v2"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cli/client"
@@ -25,9 +27,13 @@ func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	partial := cmd.Flag(settings.AcceptPartial, "Show the hours that only some shards have, as after a restore of those, although answers then lack the other shards' series. --no-"+settings.AcceptPartial+" hides them again.").IsSetByUser(&partialIsGiven).Bool()
 	var heir string
 	cmd.Flag(api.SingleTenant, "Rename the cluster's tenant. Requests with this name then see all series that were written without --tenants.").PlaceHolder("NAME").SetValue(parsed(&heir, settings.ParseTenant))
+	filters := cmd.Flag(retention.FilterFlag, "Keep the series that a selector matches for this long, whatever their tenant's retention is. The longest that matches holds. The duration '"+retention.Unset+"' removes the filter. May be repeated.").PlaceHolder("SELECTOR:DURATION").Strings()
 	limits.add(cmd, values)
 	return withClient(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		params := settingParams(values)
+		for _, filter := range *filters {
+			params.Add(retention.FilterFlag, filter)
+		}
 		if *confirm {
 			params.Set(api.ConfirmGap, "true")
 		}
@@ -64,8 +70,19 @@ type limitFlags struct {
 func (f *limitFlags) add(cmd *kingpin.CmdClause, values settings.Values) {
 	const note = " 0 is no limit, and 'default' that of --all-tenants."
 	f.given = url.Values{}
-	cmd.Flag(api.OfTenant, "Show or change the limits of this tenant. --max-series then counts its active series in the whole cluster.").PlaceHolder("NAME").SetValue(parsed(&f.tenant, tenant.ParseName))
+	cmd.Flag(api.OfTenant, "Show or change the limits and the retention of this tenant. --max-series then counts its active series in the whole cluster, and --retention default gives it the cluster's.").PlaceHolder("NAME").SetValue(parsed(&f.tenant, tenant.ParseName))
 	cmd.Flag(api.OfAllTenants, "Likewise, for every tenant that has no such limit of its own.").BoolVar(&f.all)
+	cmd.GetFlag(settings.RetentionName).SetValue(each(func(text string) error {
+		f.given.Del(settings.RetentionName)
+		if text == retention.Unset {
+			delete(values, settings.RetentionName)
+			f.given.Set(settings.RetentionName, text)
+			return nil
+		}
+		parsed, err := settings.ParseValues(map[string]string{settings.RetentionName: text})
+		maps.Copy(values, parsed)
+		return cmp.Or(errors.Unwrap(err), err)
+	}))
 	for limit := range settings.LimitCount {
 		name, flag := limit.String(), cmd.GetFlag(limit.String())
 		isSetting := flag != nil
@@ -108,12 +125,13 @@ func (f *limitFlags) print(s api.Settings) error {
 	case s.AllTenants == nil && !listed:
 		return errors.New("that query node has no tenants: start it with --tenants")
 	case f.all:
-		s.Tenants = nil
+		s.Tenants, s.TenantRetentions = nil, nil
 	case listed:
 		s.AllTenants, s.Tenants = nil, map[string]map[string]int64{f.tenant: own}
 	default:
 		s.AllTenants, s.Tenants = nil, map[string]map[string]int64{f.tenant: s.AllTenants}
 	}
+	maps.DeleteFunc(s.TenantRetentions, func(name, _ string) bool { return f.tenant != "" && name != f.tenant })
 	terminal.PrintLimits(os.Stdout, s)
 	return nil
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -44,6 +45,7 @@ type Settings struct {
 	// AllTenants has the limits of a tenant that has none of its own, by their names, and Tenants has those of the others. 0 is no limit.
 	AllTenants map[string]int64            `json:"allTenants,omitempty"`
 	Tenants    map[string]map[string]int64 `json:"tenants,omitempty"`
+	Retentions
 	// Behind names the stores with a replica that is not known to go by this version.
 	Behind []string `json:"behind,omitempty"`
 	// UnconfirmedGapSeconds is the longest downtime that any shard leaves out of its samples' age.
@@ -84,6 +86,7 @@ func (s *server) showSettings(c *call) error {
 	if shown.Version == 0 {
 		return failure.New(failure.Unavailable, "%s has not heard the cluster's settings from any store yet", s.Name)
 	}
+	shown.Retentions = retentionsFor(c.tenants, s.Query.Settings())
 	if s.Tenants != nil {
 		shown.addLimits(s.Tenants.Limits(), c.tenants)
 	}
@@ -110,13 +113,16 @@ func (s *Settings) addLimits(table settings.LimitTable, asker tenant.Scope) {
 	for name := range table {
 		s.Tenants[name] = limitsOf(name)
 	}
+	for name := range s.TenantRetentions {
+		s.Tenants[name] = limitsOf(name)
+	}
 	delete(s.Tenants, settings.AllTenants)
 	s.AllTenants = limitsOf(settings.AllTenants)
 }
 
 // checkForTenants refuses limits that nothing would apply, and a new heir whose own series would then be out of reach.
 func (s *server) checkForTenants(ctx context.Context, change admin.SettingsChange) error {
-	if len(change.Limits.Values) > 0 && s.Tenants == nil {
+	if len(change.Limits.Values)+len(change.Retentions.Tenants) > 0 && s.Tenants == nil {
 		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
 	}
 	return s.checkHeir(ctx, change.Tenant)
@@ -127,7 +133,7 @@ func (s *server) changeSettings(c *call) error {
 	if err != nil {
 		return err
 	}
-	change, err := parseChange(text)
+	change, err := parseChange(text, c.Form[retention.FilterFlag])
 	if err != nil {
 		return failure.New(failure.BadData, "%w", err)
 	}
@@ -160,7 +166,7 @@ func (c *call) settingsText() (map[string]string, error) {
 		if strings.HasPrefix(name, "{") {
 			return nil, failure.New(failure.BadData, "the body is JSON: send it with Content-Type: application/json")
 		}
-		if slices.Min(values) != slices.Max(values) {
+		if slices.Min(values) != slices.Max(values) && name != retention.FilterFlag {
 			return nil, failure.New(failure.BadData, "%q is given more than once, with different values", name)
 		}
 		text[name] = values[0]
@@ -186,6 +192,11 @@ func addJSON(params url.Values, body []byte) error {
 	}
 	for _, members := range []map[string]jsontext.Value{object.Values, object.Others} {
 		for name, value := range members {
+			var several []string
+			if name == retention.FilterFlag && json.Unmarshal(value, &several) == nil && len(several) > 0 {
+				params[name] = append(params[name], several...)
+				continue
+			}
 			text, err := jsontext.AppendUnquote(nil, value)
 			if err != nil { // It is no string. The setting's own parser judges it.
 				text = value
@@ -196,8 +207,8 @@ func addJSON(params url.Values, body []byte) error {
 	return nil
 }
 
-// parseLimits reads a change that names whose limits it is of.
-func parseLimits(text map[string]string) (change settings.LimitsChange, err error) {
+// parseLimits reads a change that names whose limits or retention it is of.
+func parseLimits(text map[string]string) (change admin.SettingsChange, err error) {
 	name, ofOne := text[OfTenant]
 	all, ofAll := text[OfAllTenants]
 	delete(text, OfTenant)
@@ -208,11 +219,17 @@ func parseLimits(text map[string]string) (change settings.LimitsChange, err erro
 	case len(text) == 0:
 		return change, fmt.Errorf("name the limits to change, such as %s=100000", settings.ActiveSeries)
 	case ofOne:
-		if change.Tenant, err = tenant.ParseName(name); err != nil {
+		if change.Limits.Tenant, err = tenant.ParseName(name); err != nil {
 			return change, err
 		}
 	}
-	change.Values, err = settings.ParseLimits(text)
+	if _, given := text[retention.FilterFlag]; given {
+		return change, fmt.Errorf("a filter applies to every tenant: name this one in its selector instead, as {%s=%q}", tenant.ShownLabel, name)
+	}
+	if change.Retentions, err = takeRetention(text, change.Limits.Tenant); err != nil {
+		return change, err
+	}
+	change.Limits.Values, err = settings.ParseLimits(text)
 	return change, err
 }
 
@@ -230,12 +247,15 @@ func takeSwitch(text map[string]string, name string) (*bool, error) {
 	return &on, nil
 }
 
-func parseChange(text map[string]string) (change admin.SettingsChange, err error) {
+func parseChange(text map[string]string, filters []string) (change admin.SettingsChange, err error) {
 	for name := range text {
 		if name == OfTenant || name == OfAllTenants {
-			change.Limits, err = parseLimits(text)
-			return change, err
+			return parseLimits(text)
 		}
+	}
+	delete(text, retention.FilterFlag)
+	if change.Retentions.Filters, err = parseFilters(filters); err != nil {
+		return change, err
 	}
 	confirm, err := takeSwitch(text, ConfirmGap)
 	if err != nil {

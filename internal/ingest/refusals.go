@@ -128,7 +128,7 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 	case overTenantLimit:
 		return "would add a series, but " + p.request.overLimit
 	case write.Expired:
-		return "is too old, outside retention: raise --retention to keep such samples"
+		return "is too old, outside retention: raise --retention, or that of its tenant or filter, to keep such samples"
 	default:
 		return p.explainLimit(reason, key)
 	}

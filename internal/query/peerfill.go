@@ -56,6 +56,14 @@ func (q *prepared) oldestShown() int64 {
 	return max(mint, q.read.Demand.HiddenBefore)
 }
 
+// basis stands for the shards' histories, and for what q hides of the series that are not kept longest.
+func (q *prepared) basis() uint64 {
+	if hidden := q.read.Demand.Retention.From(q.oldestShown()); hidden != "" {
+		return q.read.View.Histories ^ xxhash.Sum64String(string(hidden))
+	}
+	return q.read.View.Histories
+}
+
 // errLeftToOwner has no kind, so a reader that has joined the flight just then begins another.
 var errLeftToOwner = errors.New("nobody here waited for the steps, so their owner computes them for its own cache")
 
@@ -79,7 +87,7 @@ func (q *prepared) askOwner(ctx context.Context, g steps.Grid) (root.Part, error
 	q.request.encode(&e)
 	g.Encode(&e)
 	e.Varint(q.oldestShown())
-	e.Uint64(q.read.View.Histories)
+	e.Uint64(q.basis())
 	e.Varint(int64(max(time.Until(q.read.Request.Deadline), 0)))
 	e.Int(q.node.queue.CoreWaiters())
 	q.read.View.Frontier.Ask(&e, owner.Name())
@@ -161,7 +169,7 @@ func (n *Node) unlessBusierThan(coreWaiters int, await func(context.Context) (fu
 // serveFill is the other end of askOwner. An empty reply leaves the steps to the node that asked.
 func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply []byte, err error) {
 	d := wire.NewDecoder(body)
-	request, g, oldestShown, histories := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
+	request, g, oldestShown, basis := decodeRequest(d), steps.DecodeGrid(d), d.Varint(), d.Uint64()
 	timeLeft := time.Duration(d.Varint()) // of the client that asked first; 0 for no limit
 	coreWaiters, frontier, message := d.Int(), feed.DecodeFrontierRequest(d), new(querypb.Errand)
 	d.Message(message)
@@ -183,7 +191,7 @@ func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply
 	if err != nil {
 		return nil, err
 	}
-	if q.oldestShown() != oldestShown || q.read.View.Histories != histories { // one of the two nodes has yet to hear of a change
+	if q.oldestShown() != oldestShown || q.basis() != basis { // one of the two nodes has yet to hear of a change
 		return nil, nil
 	}
 	if timeLeft > 0 {

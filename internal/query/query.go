@@ -461,6 +461,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 	if err != nil {
 		return nil, err
 	}
+	demand.Retention = view.Retention.For(o.Tenants)
 	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account, Payer: o.Payer}
 	read.Request.Begun.Store(how.tried > 0)
 	if 0 < how.tried && how.tried < mostPins { // It keeps its place in the queues, or its new pin would grow as old there as the last.

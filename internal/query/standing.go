@@ -203,6 +203,7 @@ func (n *Node) isDue(p *panel) (_ steps.Grid, due bool) {
 		return g, false
 	}
 	reader := cache.Reader{Tenants: p.tenants, Arrived: monotonic.Now(), View: view, Demand: view.Demand(g.End()+p.entry.Ahead, g.End()), Refreshing: true}
+	reader.Demand.Retention = view.Retention.For(p.tenants)
 	lacks := n.cache.Lacks(reader, p.entry, g)
 	return g, lacks > 0 && 2*lacks <= g.Len
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -73,6 +74,7 @@ type Node struct {
 	placer     placer
 	purges     chan struct{} // see samples.Options
 	selections *scan.Selections
+	retentions *retention.Resolver
 	exemplars  *budget.Share
 	ha         *budget.Share // the memory for the state of HA groups
 }

@@ -73,8 +73,8 @@ func (c *watched) stopFor(d time.Duration) {
 	c.replaceAll(func(i int) string { return c.Stores[i].Dir() })
 }
 
-// writeAndHide gives the shards from some id on samples that then expire, and are ten hours from being deleted.
-func (c *watched) writeAndHide(from int) {
+// writeOld gives the shards from some id on samples of the metric "old".
+func (c *watched) writeOld(from int) {
 	var old prompb.WriteRequest
 	for i := range 30 {
 		if topology.ShardOf(labels.FromStrings("__name__", "old", "instance", fmt.Sprint(i)), len(c.Layout.Shards)) < from {
@@ -91,6 +91,11 @@ func (c *watched) writeAndHide(from int) {
 		r.ServeWrite(reply, request)
 		require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
 	})
+}
+
+// writeAndHide is writeOld for samples that then expire, and are ten hours from being deleted.
+func (c *watched) writeAndHide(from int) {
+	c.writeOld(from)
 	c.shortenRetention()
 	require.Equal(c.t, []bool{from <= 0, from <= 1, from <= 2}, c.showsSamples())
 	c.stopFor(5 * time.Hour)

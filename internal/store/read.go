@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -32,7 +33,7 @@ func (n *Node) serveReads() {
 		quarter = pool.Size() / 4
 		mapped.LimitCopies(pool.Size() / 12)
 	}
-	n.selections = scan.NewSelections(quarter)
+	n.selections, n.retentions = scan.NewSelections(quarter), retention.NewResolver()
 	n.queue = sched.New(sched.Config[*scan.Scan]{
 		Name: n.config.Name, Cores: runtime.GOMAXPROCS(0), Run: scan.Morsel,
 		Delay: mapped.Watched(sched.KernelDelay()), ProcessorTime: monotonic.ProcessorTime, Registerer: n.config.Registerer,
@@ -105,7 +106,7 @@ func (n *Node) scanOnce(ctx context.Context, job scatter.Job, asked []scatter.Sh
 	}
 	shards := make([]scan.Shard, len(replicas))
 	for i, v := range replicas {
-		shards[i] = scan.Shard{ID: v.id, Samples: v.db, Selections: n.selections, Yield: yield, HiddenBefore: &job.Demand.HiddenBefore, Pin: v.pin, Open: v.safeTime - usualDelay}
+		shards[i] = scan.Shard{ID: v.id, Samples: v.db, Selections: n.selections, Yield: yield, HiddenBefore: &job.Demand.HiddenBefore, Hidden: v.hidden, Pin: v.pin, Open: v.safeTime - usualDelay}
 		result.AsOf = min(result.AsOf, v.safeTime)
 	}
 	if err := account.Reserve(plan.DecodedBytes(job.Fragment)); err != nil {

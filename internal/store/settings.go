@@ -12,6 +12,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
@@ -264,6 +265,15 @@ func (n *Node) handleExpiry(ctx context.Context, request []byte) ([]byte, error)
 	}
 	x, err := r.Expiry(ctx)
 	return x.Encode(), err
+}
+
+func (n *Node) handleDueCut(context.Context, []byte) ([]byte, error) {
+	r, err := n.serving(settings.DecidingShard)
+	if err != nil {
+		return nil, err
+	}
+	s := r.Status()
+	return write.DueCut{SettingsVersion: s.SettingsVersion, Horizons: s.DueCut, DeletedBefore: s.LacksBefore}.Encode(), nil
 }
 
 // decide has the deciding shard, which this store must lead, commit what change makes of its settings.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -21,6 +22,7 @@ type vouched struct {
 	children int
 	pin      uint64
 	safeTime int64
+	hidden   *retention.Floors
 	heir     bool // it was not asked for, but has hashes of a shard that was
 }
 
@@ -73,12 +75,16 @@ func (n *Node) vouch(s scatter.Shard, demand feed.Demand) (vouched, shard.Status
 	if !s.Allows(status.History) {
 		return vouched{}, status, fmt.Errorf("%s has another history of shard %d than the query node has heard of", n.config.Name, s.ID)
 	}
+	hidden, err := n.retentions.Hidden(demand.Retention, status.Cuts, demand.HiddenBefore)
 	if status.DeletedBefore > demand.HiddenBefore {
-		return vouched{}, status, fmt.Errorf("%s has deleted samples that the query node takes to be inside retention", n.config.Name)
+		err = retention.ErrDeleted
+	}
+	if err != nil {
+		return vouched{}, status, fmt.Errorf("%s: %w", n.config.Name, err)
 	}
 	return vouched{
 		id: s.ID, db: r.Samples(), contents: contents, children: len(childrenOf(s.ID, status.Births)),
-		pin: cmp.Or(s.Pin.Index, status.Applied), safeTime: status.SafeTime,
+		pin: cmp.Or(s.Pin.Index, status.Applied), safeTime: status.SafeTime, hidden: hidden,
 	}, status, nil
 }
 

@@ -32,6 +32,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(write.MethodLeader, n.handleLeader)
 	n.config.Server.Handle(write.MethodApplied, n.handleApplied)
 	n.config.Server.Handle(write.MethodExpiry, n.handleExpiry)
+	n.config.Server.Handle(write.MethodDueCut, n.handleDueCut)
 	n.config.Server.Handle(write.MethodSettings, n.handleSettings)
 	n.serveCopies()
 	n.serveLocate()
@@ -40,7 +41,7 @@ func (n *Node) serveWrites() {
 	n.config.Server.Handle(ha.MethodProbe, n.handleProbe)
 	n.config.Server.Share(ha.MethodRule, ha.MethodSweep, ha.MethodProbe)
 	n.serveDeletions()
-	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings, write.MethodExpiry)
+	n.config.Server.Share(write.MethodCommit, write.MethodRelay, write.MethodLeader, write.MethodApplied, write.MethodSettings, write.MethodExpiry, write.MethodDueCut)
 }
 
 func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) {

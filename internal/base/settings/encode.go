@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -32,6 +33,10 @@ func (s Settings) Proto() *settingspb.Settings {
 		Floors:               s.Floors.proto(),
 		HasTenants:           s.HasTenants,
 		TenantLimits:         []byte(s.TenantLimits),
+		RetentionPolicy:      []byte(s.Retentions.policy),
+		LongestInPolicyNanos: int64(s.Retentions.longest),
+		Cuts:                 []byte(s.Retentions.Cuts),
+		CutsAfter:            s.Retentions.cutsAfter,
 	}
 }
 
@@ -59,6 +64,10 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		Floors:             floorsOf(p.GetFloors()),
 		HasTenants:         p.GetHasTenants(),
 		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
+		Retentions: Retentions{
+			policy: retention.EncodedPolicy(p.GetRetentionPolicy()), longest: time.Duration(p.GetLongestInPolicyNanos()),
+			Cuts: retention.EncodedHorizons(p.GetCuts()), cutsAfter: p.GetCutsAfter(),
+		},
 	}
 	if s == (Settings{}) {
 		return s, nil

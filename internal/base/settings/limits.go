@@ -151,14 +151,19 @@ var errTooManyLimits = errors.New("too many tenants have limits of their own: gi
 // briefMark begins no protobuf message.
 const briefMark = "\x00"
 
-// Brief returns s with a hash in place of the tenants' limits, for a node that is likely to have those already.
+// Brief returns s with a hash in place of the tenants' limits and retentions, for a node that is likely to have those already.
 func (s Settings) Brief() Settings {
 	s.Floors = Floors{}
-	if s.TenantLimits != "" && !s.IsBrief() {
-		s.TenantLimits = EncodedLimits(fmt.Sprintf("%s%x", briefMark, xxhash.Sum64String(string(s.TenantLimits))))
+	if (s.TenantLimits != "" || s.Retentions != Retentions{}) && !s.IsBrief() {
+		var digest xxhash.Digest
+		digest.Reset()
+		for _, text := range [...]string{string(s.TenantLimits), string(s.Retentions.policy), string(s.Retentions.Cuts)} {
+			_, _ = digest.WriteString(text) // which never fails
+		}
+		s.TenantLimits, s.Retentions = EncodedLimits(fmt.Sprintf("%s%x", briefMark, digest.Sum64())), Retentions{}
 	}
 	return s
 }
 
-// IsBrief reports whether s lacks the tenants' limits.
+// IsBrief reports whether s lacks the tenants' limits and retentions.
 func (s Settings) IsBrief() bool { return strings.HasPrefix(string(s.TenantLimits), briefMark) }

@@ -36,6 +36,8 @@ const (
 	DefaultExemplarMemory = 8 << 20
 	// AcceptPartial names the flag, and the HTTP parameter, that sets PartialBefore.
 	AcceptPartial = "accept-partial-history"
+	// RetentionName is the name of the field that sets Retention. A tenant's goes by the same.
+	RetentionName = "retention"
 	// PlacementName is the name of the field that sets Placement.
 	PlacementName = "placement"
 )
@@ -46,6 +48,7 @@ type Settings struct {
 	Version uint64
 
 	Retention, LateWindow time.Duration
+	Retentions            Retentions // of tenants and selectors
 
 	// These count the active series of one shard.
 	MaxSeries                           int64 // 0 is no limit
@@ -103,7 +106,7 @@ type Field struct {
 // Fields lists the settings that an operator can change.
 var Fields = []Field{
 	{
-		Name: "retention", Help: "How long samples are kept.",
+		Name: RetentionName, Help: "How long samples are kept.",
 		Default: int64(30 * 24 * time.Hour), least: int64(MinLateWindow), isDuration: true,
 		in: func(s *Settings) *int64 { return (*int64)(&s.Retention) },
 	},
@@ -269,7 +272,8 @@ func (s Settings) With(values Values) Settings {
 
 // WentBackFrom reports whether other, which some shard has, cannot have come before the deciding shard's s.
 func (s Settings) WentBackFrom(other Settings) bool {
-	return s.Brief() != other.Brief() && s.Version <= other.Version || other.Version > 0 && other.ClusterVersion > s.ClusterVersion
+	return s.Brief() != other.Brief() && s.Version <= other.Version || other.Version > 0 && other.ClusterVersion > s.ClusterVersion ||
+		len(other.Retentions.CutsBeyond(s.Retentions)) > 0
 }
 
 // Succeeding returns s in a version that follows other, which a shard has from before the deciding shard was restored or
@@ -277,7 +281,9 @@ func (s Settings) WentBackFrom(other Settings) bool {
 // Nor can it go back to an earlier cluster version.
 func (s Settings) Succeeding(other Settings) Settings {
 	s.Version, s.ClusterVersion = max(s.Version, other.Version)+1, max(s.ClusterVersion, other.ClusterVersion)
-	s.Retention, s.LateWindow = max(s.Retention, other.Retention), max(s.LateWindow, other.LateWindow)
+	s.LateWindow = max(s.LateWindow, other.LateWindow)
+	s.Retentions = s.succeedingRetentions(other)
+	s.Retention = max(s.Retention, other.Retention)
 	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
 	s.HasRows = s.HasRows || other.HasRows
 	return s
@@ -310,5 +316,5 @@ func (s Settings) Validate() error {
 	if s.Retention < s.LateWindow {
 		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", model.Duration(s.Retention), model.Duration(s.LateWindow))
 	}
-	return nil
+	return s.Retentions.validate(s.LateWindow)
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ type Cluster struct {
 	Target string
 	// Removals changes whenever the cluster may have given up samples: with a deletion of series, or a change of its settings.
 	Removals  string
-	Retention time.Duration // 0 if it is not known
+	Retention time.Duration // the longest that the series may have; 0 if it is not known
 	// SendersLag is how late the samples of an HA sender may still come: the late window, or 0 if no such sender writes.
 	SendersLag time.Duration
 	// LiveTenant is the one tenant that senders have named, if any has.
@@ -64,7 +65,7 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 		return cluster, err
 	}
 	cluster.LiveTenant = settings.Tenant
-	if cluster.Retention, err = typed.Duration(settings.Values["retention"], 0); err != nil {
+	if cluster.Retention, err = typed.Duration(cmp.Or(settings.LongestRetention, settings.Values["retention"]), 0); err != nil {
 		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
 	}
 	var pairs []api.HAGroup

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
@@ -18,6 +19,9 @@ func PrintSettings(w io.Writer, s api.Settings) {
 	defer table.Flush()
 	for _, f := range settings.Fields {
 		fmt.Fprintf(table, "%s\t%s\n", f.Name, oneLine(s.Values[f.Name]))
+	}
+	for _, filter := range s.RetentionFilters {
+		fmt.Fprintf(table, "%s\t%s\n", retention.FilterFlag, oneLine(filter))
 	}
 	if s.Tenant != "" {
 		fmt.Fprintf(table, "%s\t%s\n", api.SingleTenant, oneLine(s.Tenant))

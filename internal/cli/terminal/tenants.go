@@ -1,6 +1,7 @@
 package terminal
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -41,18 +42,18 @@ func PrintLimits(w io.Writer, s api.Settings) {
 	}
 	table := columns(w)
 	defer table.Flush()
-	line := func(first string, cell func(limit string) any) {
+	line := func(first, retention string, cell func(limit string) any) {
 		fmt.Fprint(table, first)
 		for limit := range settings.LimitCount {
 			fmt.Fprint(table, "\t", cell(limit.String()))
 		}
-		fmt.Fprintln(table)
+		fmt.Fprintln(table, "\t"+oneLine(cmp.Or(retention, s.Values[settings.RetentionName])))
 	}
-	line("TENANT", func(limit string) any { return limit })
+	line("TENANT", settings.RetentionName, func(limit string) any { return limit })
 	if s.AllTenants != nil {
-		line("(all others)", func(limit string) any { return s.AllTenants[limit] })
+		line("(all others)", "", func(limit string) any { return s.AllTenants[limit] })
 	}
 	for _, name := range slices.Sorted(maps.Keys(s.Tenants)) {
-		line(oneLine(name), func(limit string) any { return s.Tenants[name][limit] })
+		line(oneLine(name), s.TenantRetentions[name], func(limit string) any { return s.Tenants[name][limit] })
 	}
 }

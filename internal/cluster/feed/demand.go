@@ -2,8 +2,10 @@ package feed
 
 import (
 	"fmt"
+	"math"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 )
 
@@ -28,6 +30,8 @@ type Demand struct {
 	// HiddenBefore is where retention begins for this query. Shards expire samples each in their own
 	// time, so all of them read by this one bound instead. They can, since they delete only a day later.
 	HiddenBefore int64
+	// Retention is the same for the series that are not kept longest. It depends on the query's tenants: see View.Retention.
+	Retention retention.Demand
 }
 
 // MetBy reports whether a replica can vouch for the query.
@@ -49,10 +53,21 @@ func (d Demand) Encode(e *wire.Encoder) {
 	e.Varint(d.SafeTime)
 	e.Varint(d.MaxT)
 	e.Varint(d.End)
+	if d.Retention != "" {
+		e.Varint(hasRetention)
+		e.String(string(d.Retention))
+	}
 	e.Varint(d.HiddenBefore)
 }
 
+// hasRetention is no HiddenBefore. It says that a Retention comes first, which happens only from cluster version 4 on.
+const hasRetention = math.MaxInt64
+
 // DecodeDemand reads what Encode wrote.
 func DecodeDemand(d *wire.Decoder) Demand {
-	return Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), HiddenBefore: d.Varint()}
+	demand := Demand{SafeTime: d.Varint(), MaxT: d.Varint(), End: d.Varint(), HiddenBefore: d.Varint()}
+	if demand.HiddenBefore == hasRetention {
+		demand.Retention, demand.HiddenBefore = retention.Demand(d.String()), d.Varint()
+	}
+	return demand
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/summary"
 )
@@ -42,7 +43,9 @@ type View struct {
 	// HiddenBefore is the latest time before which any shard has expired samples, or Uneven's if that is set.
 	HiddenBefore int64
 	Uneven       *Unevenness
-	Uptime       Uptime
+	// Retention hides more of the series that are not kept longest.
+	Retention *retention.Present
+	Uptime    Uptime
 	// ClocksDoubted says that no sender has agreed with the clocks since the whole cluster started.
 	ClocksDoubted bool
 	// Timelines says which log of each shard all of this is about, and how far that was heard. Generation rises when
@@ -248,6 +251,7 @@ func (w *Watcher) build(now time.Time) *View {
 	if v.Uneven = w.unevenness(v); v.Uneven != nil {
 		v.HiddenBefore = v.Uneven.Before
 	}
+	v.Retention = w.presentRetention(v)
 	w.reviewSplits(v)
 	w.reviewRejoins(v, now)
 	w.pinView(v, now)

@@ -74,8 +74,9 @@ type Watcher struct {
 	unstamped    time.Time // of a refusal that is not yet in turnedAway, if any
 	relayedClock clockCopy // another query node's copy of the shards' clock
 
-	settings heardSettings
-	receipts receipts
+	settings  heardSettings
+	retention heardRetention
+	receipts  receipts
 
 	// See idle.go.
 	usedAt         time.Time         // of the last read or write

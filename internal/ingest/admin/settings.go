@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -25,6 +26,7 @@ type SettingsChange struct {
 	Tenant        string
 	StoreRules    bool
 	Limits        settings.LimitsChange
+	Retentions    retention.Change
 }
 
 // ChangeSettings changes some of the cluster's settings. It returns once every replica that is
@@ -43,6 +45,9 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		}
 	}
 	if now := w.Settings(); now.Version > 0 && now.ClusterVersion < version.V4 {
+		if !change.Retentions.IsZero() {
+			return settings.Settings{}, failure.New(failure.BadData, "the retention of a tenant or a selector needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", version.V4)
+		}
 		for _, name := range []string{"exemplar-memory", settings.PlacementName} {
 			if value, given := change.Values[name]; given && value != now.Values()[name] {
 				return settings.Settings{}, failure.New(failure.BadData, "--%s needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", name, version.V4)
@@ -67,6 +72,7 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		}
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
 		s.TenantLimits = s.TenantLimits.With(change.Limits)
+		s.Retentions = s.Retentions.WithPolicy(s.Retentions.Policy().With(change.Retentions))
 		s.StoresRules = s.StoresRules || change.StoreRules
 		return s.With(change.Values)
 	})

@@ -158,8 +158,7 @@ func Share(pipelines ...*Pipeline) {
 func (p *Pipeline) Prefetch(view *samples.View, selected int, ids []samples.ID) {
 	for _, s := range p.selectors {
 		if s.index == selected && s.twin == nil && s.across == nil {
-			s.aim(view)
-			s.reader.PrefetchCells(ids, s.reach)
+			s.reader.PrefetchCells(ids[:s.aim(view, ids)], s.reach)
 		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/kernel"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -36,7 +37,10 @@ type selector struct {
 	*window
 	index      int // in Batch.Selected
 	mint, maxt int64
-	view       *samples.View // at which the reader is aimed
+	shown      *samples.View          // of the latest batch
+	floorOf    func(samples.ID) int64 // its Floors
+	floor      int64
+	view       *samples.View // shown from that floor on. The reader is aimed at it
 	iterator   chunkenc.Iterator
 	across     *kernel.Across // nil unless the steps are few
 	reach      chunk.Reach    // that the function and the windows need of tables of cells
@@ -128,7 +132,7 @@ func (s *selector) rowsOf(b *Batch) ([]row, error) {
 	s.begin()
 	s.reusable, s.mostRows = false, max(s.mostRows, len(ids))
 	s.out = slices.Grow(s.out, len(ids))
-	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && view.Borrow(t.view, ids, s.mint, s.maxt) {
+	if t := s.twin; t != nil && t.reusable && s.readsNativeAs(t) && slices.Equal(t.ids, ids) && view.Borrow(t.shown, ids, s.mint, s.maxt) {
 		return t.rows, nil
 	}
 	err := s.read(view, ids)
@@ -152,16 +156,27 @@ func (s *selector) label(b *Batch, i int, unlabelled *row) error {
 	return s.hold(int(r.Labels.ByteSize()))
 }
 
-func (s *selector) aim(view *samples.View) {
-	if s.view != view {
-		s.view, s.reusable = view, false
-		s.reader.Reset(view, s.mint, s.maxt)
+// aim readies the reader for the first of some series, and returns how many in a row have the same retention as that.
+func (s *selector) aim(view *samples.View, ids []samples.ID) int {
+	if s.shown != view {
+		s.shown, s.floorOf, s.view, s.reusable = view, view.Floors(s.mint), nil, false
 	}
+	floor, alike := int64(retention.None), len(ids)
+	if s.floorOf != nil && len(ids) > 0 {
+		for floor, alike = s.floorOf(ids[0]), 1; alike < len(ids) && s.floorOf(ids[alike]) == floor; {
+			alike++
+		}
+	}
+	if s.view == nil || floor != s.floor {
+		s.view, s.floor = view.From(floor), floor
+		s.reader.Reset(s.view, s.mint, s.maxt)
+	}
+	return alike
 }
 
 // read fills s.rows, and trims each.
-func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
-	s.aim(view)
+func (s *selector) read(view *samples.View, ids []samples.ID) error {
+	alike := s.aim(view, ids)
 	s.ids, s.rows = append(s.ids[:0], ids...), slices.Grow(s.rows[:0], len(ids))[:len(ids)]
 	if s.native != nil {
 		s.native.Recycle()
@@ -169,14 +184,27 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 	if err := s.blankRows(); err != nil {
 		return err
 	}
+	s.reusable = s.kernel != nil
+	for from := 0; ; alike = s.aim(view, ids[from:]) {
+		if err := s.readAlike(ids[from:from+alike], from); err != nil {
+			s.reusable = false
+			return err
+		}
+		if from += alike; from == len(ids) {
+			return s.reserveScratch(s.size())
+		}
+	}
+}
+
+// readAlike is read for series that the reader is aimed at, whose rows begin at some place.
+func (s *selector) readAlike(ids []samples.ID, first int) (err error) {
 	if s.across != nil {
-		if err := s.readAcross(ids); err != nil {
+		if err := s.readAcross(ids, s.floats[first*s.grid.Len:][:len(ids)*s.grid.Len]); err != nil {
 			return err
 		}
 	}
-	byKernels := s.kernel != nil
 	for i, id := range ids {
-		r := &s.rows[i]
+		r := &s.rows[first+i]
 		if s.across != nil && !s.ends.Skipped[i] {
 			if r.to = len(r.Floats); steps.IsAbsent(r.Floats[0]) || steps.IsAbsent(r.Floats[r.to-1]) {
 				r.trim()
@@ -191,15 +219,14 @@ func (s *selector) read(view *samples.View, ids []samples.ID) (err error) {
 		if err == nil && s.kernel != nil && s.reader.Histograms {
 			var done bool
 			done, err = s.readNative(id, r)
-			byKernels = byKernels && done
+			s.reusable = s.reusable && done
 		}
 		if err != nil {
 			return err
 		}
 		r.trim()
 	}
-	s.reusable = byKernels
-	return s.reserveScratch(s.size())
+	return nil
 }
 
 // readFloats sets a row's span and floats, and leaves the series in the reader.
@@ -266,12 +293,12 @@ func (s *selector) blankRows() error {
 }
 
 // readAcross fills the floats of the series that s.ends does not skip.
-func (s *selector) readAcross(ids []samples.ID) error {
+func (s *selector) readAcross(ids []samples.ID, floats []float64) error {
 	s.ends.Reset(len(ids), s.at.Grid, s.at.Width, s.reader.MinT, s.across.Need)
 	if err := s.reader.Ends(ids, &s.ends); err != nil {
 		return err
 	}
-	s.across.Fill(&s.ends, s.floats)
+	s.across.Fill(&s.ends, floats)
 	return s.reserveScratch(s.size())
 }
 

@@ -18,7 +18,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -42,6 +44,7 @@ type world struct {
 	computed atomic.Int64
 
 	hiddenBefore int64
+	retention    retention.Demand
 	timeline     feed.Timeline
 	read         feed.Ends
 	generation   uint64
@@ -94,7 +97,7 @@ func (w *world) view() *feed.View {
 
 func (w *world) reader() Reader {
 	view := w.view()
-	return Reader{Arrived: time.Now(), View: view, Pin: feed.Pin{AsOf: view.Heard}, Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore}}
+	return Reader{Arrived: time.Now(), View: view, Pin: feed.Pin{AsOf: view.Heard}, Pressed: w.pressed, Range: w.span, Demand: feed.Demand{HiddenBefore: w.hiddenBefore, Retention: w.retention}}
 }
 
 // ask goes through two keys, as a query does that has an aggregation inside.
@@ -438,6 +441,26 @@ func TestOnlyStepsThatBothBoundsOfRetentionShowAreReused(t *testing.T) {
 		w.restart(dir, "")
 		w.hiddenBefore = 100
 		require.Equal(t, 23, w.computes(t, g))
+	})
+}
+
+func TestOnlyTheStepsBetweenTwoHorizonsAreComputedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+		f := w.restart(dir, "")
+		hide := func(before int64) {
+			w.retention = retention.NewPresent(retention.Horizon{Others: before}, nil, retention.None).For(tenant.Scope{})
+		}
+		w.computes(t, g)
+		hide(500)
+		require.Equal(t, 53, w.computes(t, g))
+		require.NoError(t, f.save(t.Context()))
+		w.restart(dir, "")
+		hide(600)
+		require.Equal(t, 13, w.computes(t, g))
+		require.Zero(t, w.computes(t, g))
+		hide(retention.None)
+		require.Equal(t, 63, w.computes(t, g))
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -272,6 +273,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 		s.grid.Encode(&e)
 		e.Varint(s.asOf)
 	}
+	e.B = append(e.B, t.basis.retention...)
 	content := binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 
 	name := fmt.Sprintf("%016x-%016x-%d-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step, key.phase)
@@ -304,6 +306,7 @@ func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _
 	for range d.Count() {
 		t.extents = append(t.extents, extent{steps.DecodeGrid(d), Version{asOf: d.Varint()}})
 	}
+	t.basis.retention = retention.Demand(d.Take(len(d.B)))
 	if err := d.Finish(); err != nil || !f.origin.inherits(writer, evaluator, text, t.table) {
 		return entryKey{}, nil, nil, cmp.Or(err, errOtherOrigin)
 	}

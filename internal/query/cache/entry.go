@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -60,11 +61,27 @@ func (t *entry) count(g steps.Grid) (n int) {
 
 // A basis is what a value depends on besides the writes. The feed reports no change when it moves.
 type basis struct {
-	generation   uint64 // as in feed.View
-	hiddenBefore int64  // as in feed.Demand
+	generation   uint64           // as in feed.View
+	hiddenBefore int64            // as in feed.Demand
+	retention    retention.Demand // likewise
 }
 
-func (r Reader) basis() basis { return basis{r.View.Generation, r.Demand.HiddenBefore} }
+func (r Reader) basis() basis {
+	return basis{r.View.Generation, r.Demand.HiddenBefore, r.Demand.Retention}
+}
+
+// alike returns the parts of g whose steps read only samples that two bases both show, or both hide.
+func (b basis) alike(other basis, key plan.Key, g steps.Grid) (parts []steps.Grid) {
+	from := func(t int64) int { return sort.Search(g.Len, func(i int) bool { return g.At(i)-key.Back >= t }) }
+	if b.hiddenBefore != other.hiddenBefore {
+		g = g.Slice(from(max(b.hiddenBefore, other.hiddenBefore)), g.Len)
+	}
+	for _, differs := range retention.Differences(b.retention, other.retention) {
+		before := sort.Search(g.Len, func(i int) bool { return g.At(i)+key.Ahead >= differs.From })
+		parts, g = append(parts, g.Slice(0, before)), g.Slice(max(before, from(differs.To)), g.Len)
+	}
+	return append(parts, g)
+}
 
 // within yields what the entry, which may be nil, has of g, but for the steps that the reader's basis rules out.
 func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
@@ -72,17 +89,19 @@ func (t *entry) within(r Reader, key plan.Key, g steps.Grid) iter.Seq[extent] {
 		if t == nil || t.basis.generation != r.View.Generation {
 			return
 		}
-		g := g
+		parts := []steps.Grid{g}
 		if theirs := r.basis(); theirs != t.basis {
-			shown := max(theirs.hiddenBefore, t.basis.hiddenBefore)
-			g = g.Slice(sort.Search(g.Len, func(i int) bool { return g.At(i)-key.Back >= shown }), g.Len)
+			parts = t.basis.alike(theirs, key, g)
 		}
 		for _, s := range t.extents {
 			if r.hasPin(s.pin) { // To read it again now would give the same.
 				s.asOf, s.since = max(s.asOf, r.Pin.AsOf), r.Arrived
 			}
-			if s.grid = s.grid.Within(g); s.grid.Len > 0 && !yield(s) {
-				return
+			whole := s.grid
+			for _, part := range parts {
+				if s.grid = whole.Within(part); s.grid.Len > 0 && !yield(s) {
+					return
+				}
 			}
 		}
 	}

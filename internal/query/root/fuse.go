@@ -192,7 +192,7 @@ func (f *Fuser) run(values []string, batch []*member) {
 		rows[value] = append(rows[value], row)
 	}
 	for _, m := range batch {
-		if m.from.Reader.Demand.HiddenBefore != last.from.Reader.Demand.HiddenBefore {
+		if own, read := m.from.Reader.Demand, last.from.Reader.Demand; own.HiddenBefore != read.HiddenBefore || own.Retention != read.Retention {
 			continue // its other parts go by another bound of retention
 		}
 		v := m.variants[0]

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/native"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
@@ -41,8 +42,9 @@ type block struct {
 	series int // in the directory
 	flush  int // the count of flushes since Open when its newest sample was written
 
-	claimed bool   // see DB.claim
-	purged  uint64 // 1 + the spans.forgetting as of which it has no forgotten series, or 0; only compaction uses it
+	claimed   bool              // see DB.claim
+	purged    uint64            // 1 + the spans.forgetting as of which it has no forgotten series, or 0; only compaction uses it
+	hasNoneOf *retention.Floors // that have retired none of its series; likewise
 
 	pageGroups atomic.Pointer[[]pageGroup] // see ranking
 	stretches  sync.Map                    // what stretchesFrom has returned

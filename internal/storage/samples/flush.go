@@ -9,6 +9,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
@@ -21,9 +22,10 @@ type Checkpoint struct {
 // A cut is the state of a DB at a checkpoint, on its way to disk.
 type cut struct {
 	Checkpoint
-	floor int64 // earlier samples are deleted
-	spans *spans
-	head  *head // the last one before the checkpoint
+	floor   int64 // earlier samples are deleted
+	retired *retention.Floors
+	spans   *spans
+	head    *head // the last one before the checkpoint
 }
 
 // Checkpoint returns the last one that was flushed. Its Meta is read only.
@@ -57,7 +59,7 @@ func (db *DB) Due() bool {
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
-	pending := &cut{c, w.deleted, w.spans.freeze(), w.head}
+	pending := &cut{c, w.deleted, db.Retired(), w.spans.freeze(), w.head}
 	calm := w.head.calm()
 	db.mergePacer.on.Store(calm)
 	db.inBurst.Store(!calm && (w.head.recent.Len() >= burstSeries/4 || w.head.flooded(db.options.HeadBytes()) || w.head.isImport()))
@@ -144,6 +146,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 		v.spans.settle(c.spans, written)
 		db.publish(func(l *layout) {
 			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, slices.Delete(l.heads, 0, len(heads))
+			l.savedRetired = c.retired
 		})
 	})
 }

@@ -18,7 +18,7 @@ import (
 // reads nothing until it is iterated, which must be before v is closed. Every
 // native histogram comes as a float histogram.
 func (v *View) Series(id ID, mint, maxt int64) storage.Series {
-	return &series{v, id, v.Labels(id), mint, maxt}
+	return &series{v.of(id, mint), id, v.Labels(id), mint, maxt}
 }
 
 type series struct {

@@ -79,7 +79,7 @@ type tableMerger struct {
 
 // newTableMerger takes a layout of the blocks, the segments and the spans. The caller closes it.
 func newTableMerger(l layout, next ID, turns *Turns) *tableMerger {
-	state := &viewState{sharedLayout: &sharedLayout{layout: l}, next: next, floor: math.MinInt64, turns: turns}
+	state := &viewState{viewFiles: &viewFiles{sharedLayout: &sharedLayout{layout: l}, next: next, turns: turns}, floor: math.MinInt64}
 	m := &tableMerger{view: &View{viewState: state}, file: timesOfBlocks(l.blocks)}
 	m.renewReader()
 	return m

@@ -47,7 +47,7 @@ func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
 }
 
 func (v *View) readsAs(other *View, ids []ID, mint, maxt int64) bool {
-	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.pinned != other.pinned || v.turns != other.turns || v.showing != other.showing {
+	if v.sharedLayout != other.sharedLayout || v.floor != other.floor || v.hidden != other.hidden || v.pinned != other.pinned || v.turns != other.turns || v.showing != other.showing {
 		return false
 	}
 	after, through := min(v.shown, other.shown), max(v.shown, other.shown)

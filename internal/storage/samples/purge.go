@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// purge writes a few blocks again without the series that the last checkpoint has forgotten, or reports that none has any.
+// purge writes a few blocks again without the series that the last checkpoint has forgotten or retired, or reports that none has any.
 //
 // Blocks that share a cell file are replaced together with it, so that long queries never go without their tables.
 func (db *DB) purge(ctx context.Context) (done bool, err error) {
@@ -20,16 +20,19 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	if b == nil && err == nil {
 		err = db.endPurge(v, live)
 	}
+	if b == nil && err == nil {
+		b, done, err = v.pickRetired(live)
+	}
 	if b == nil || err != nil {
 		v.Close()
-		return true, err
+		return done || err != nil, err
 	}
 	held := layout{contents: v.contents, segments: v.segments, blocks: []*block{b}}
 	cells := v.cellsOf(b)
 	if cells != nil {
 		held.blocks = cells.blocks
 	}
-	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: new(pacer)}
+	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, retired: v.savedRetired, segments: v.segments, next: v.next, pacer: new(pacer)}
 	job.pacer.on.Store(true) // Nothing waits for it.
 	held.each(resource.Retain)
 	defer held.each(resource.Release)

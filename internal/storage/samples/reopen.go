@@ -11,19 +11,22 @@ import (
 // Deleted returns the time before which samples have been deleted, and none can be stored.
 func (db *DB) Deleted() int64 { return db.writer.deleted }
 
-// Reopen moves that time back. Deleted samples stay deleted: a replica may still have some in its files,
+// Reopen moves that time back, and drops the floors of Retire. Deleted samples stay deleted: a replica may still have some in its files,
 // so those are written again first. That takes as long as to compact a day.
 //
-// Everything must have been flushed since the last Expire or Append. The caller repeats Expire afterwards.
+// Everything must have been flushed since the last Expire, Retire or Append. The caller repeats Expire afterwards.
 // After an error nothing that a reader or the writer can tell has changed.
 func (db *DB) Reopen(from int64) error {
 	w := &db.writer
-	if db.pending.Load() != nil || w.head.samples > 0 || db.durable.Load().floor != w.deleted {
+	if db.pending.Load() != nil || w.head.samples > 0 || db.durable.Load().floor != w.deleted || db.layout.Load().savedRetired != db.Retired() {
 		return errors.New("the sample store cannot be reopened before it is flushed")
 	}
-	for done := false; !done; {
+	for done, clean := false, map[*block]bool{}; !done; {
 		var err error
-		if done, err = db.dropDeleted(); err != nil {
+		if done, err = db.dropDeleted(); done && err == nil {
+			done, err = db.dropRetired(clean)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -31,7 +34,7 @@ func (db *DB) Reopen(from int64) error {
 		return err
 	}
 	w.deleted = from
-	db.publish(func(l *layout) { l.deleted = from })
+	db.publish(func(l *layout) { l.deleted, l.retired, l.savedRetired = from, nil, nil })
 	return nil
 }
 
@@ -55,7 +58,7 @@ func (db *DB) trimSpans() (err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	for base, p := range v.spans.table.pages() {
 		for id := range members(base, p.alive.Load()) {
-			if first, _ := p.span(id); first < v.deleted {
+			if first, _ := p.span(id); first < max(v.deleted, v.retired.Latest()) {
 				p.writable(id).first.Store(v.firstInBlocks(id))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
@@ -16,6 +17,7 @@ type rewrite struct {
 	heads    []*head              // that are no longer written to
 	mint     int64                // earlier samples are left out
 	live     *spans               // and so are the series that it lacks, unless it is nil
+	retired  *retention.Floors    // and those that it has retired on the last day of the inputs
 	segments []*index.SegmentFile // with the series' names
 	next     ID                   // is beyond all the series
 	pacer    *pacer
@@ -43,8 +45,10 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		var r Reader
 		r.reset(leased, job.heads, job.mint, math.MaxInt64)
 		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)
-		for id := range job.pacer.over(index.ByMetric(readSegments(job.segments, &lease), present)) {
-			if job.live != nil && !job.live.alive(id) {
+		segments := readSegments(job.segments, &lease)
+		isRetired := retiredIn(w.mainDay, job.retired, segments)
+		for id := range job.pacer.over(index.ByMetric(segments, present)) {
+			if job.live != nil && !job.live.alive(id) || isRetired(id) {
 				continue
 			}
 			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {

@@ -81,6 +81,9 @@ type Search struct {
 	seen, checkAt int        // series looked at
 	err           error      // the first; after it no series has a sample
 
+	floorOf func(ID) int64    // see View.Floors
+	above   map[int64]*Search // see searchOf
+
 	// These are for a view that Merges: see joinFor.
 	candidates, joinedApart int
 	joinedAll               bool
@@ -92,7 +95,7 @@ func (v *View) Search(selectors [][]*labels.Matcher, mint, maxt int64, account *
 	if len(selectors) == 0 && !v.tenants.IsZero() { // It then costs by the tenants' own series.
 		selectors = [][]*labels.Matcher{nil}
 	}
-	s := &Search{view: v, selectors: selectors, account: account}
+	s := &Search{view: v, selectors: selectors, account: account, floorOf: v.Floors(mint)}
 	s.window.from, s.window.to = v.Around(mint, maxt)
 	s.reader.ReserveFrom(account)
 	s.reader.Reset(v, mint, maxt)
@@ -326,6 +329,13 @@ func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 }
 
 func (s *Search) hasSample(ctx context.Context, id ID) bool {
+	if s.floorOf != nil && s.err == nil {
+		if own := s.searchOf(id); own != s {
+			has := own.hasSample(ctx, id)
+			s.err = own.err
+			return has
+		}
+	}
 	r := &s.reader
 	if s.view.Merges() {
 		if has, isMerged := s.hasMergedSample(ctx, id); isMerged {

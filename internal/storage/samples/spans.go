@@ -147,11 +147,11 @@ func (s *spans) include(id ID, t int64) {
 	}
 }
 
-// forget ends the series with no sample at or after floor, and says how many there were.
-func (s *spans) forget(floor int64) (forgotten int) {
+// forget ends the series that have expired, given the time of their last sample, and says how many there were.
+func (s *spans) forget(expired func(id ID, last int64) bool) (forgotten int) {
 	for base, p := range s.table.pages() {
 		for id := range members(base, p.alive.Load()) {
-			if _, last := p.span(id); last < floor {
+			if _, last := p.span(id); expired(id, last) {
 				p.alive.And(^bit(id))
 				forgotten++
 			}

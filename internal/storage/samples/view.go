@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
@@ -20,21 +21,22 @@ import (
 // one of its heads and blocks; a flush or a compaction swaps in a whole new
 // layout, and the old one keeps its memory and files until its last reader is done.
 type layout struct {
-	contents *Contents
-	epoch    uint64
-	floor    int64 // earlier samples are hidden
-	deleted  int64 // earlier samples stay hidden, whatever a view asks for; at most floor
-	spans    *spans
-	undo     *undoList
-	spanFile *spanFile            // of the last checkpoint
-	segments []*index.SegmentFile // in the order of their ids
-	blocks   []*block             // by day, then from oldest written to newest
-	cells    []*cellFile          // in the order of their first blocks
-	blocksID uint64               // changes with blocks, and is unique in the process
-	heads    []*head              // those awaiting a flush, then the one being written
-	recent   []*index.Recent      // beside heads
-	erasedAt uint64               // the log entry of the last Erase since the DB was loaded, or 0
-	purging  bool                 // see DB.Purging
+	contents              *Contents
+	epoch                 uint64
+	floor                 int64             // earlier samples are hidden
+	deleted               int64             // earlier samples stay hidden, whatever a view asks for; at most floor
+	retired, savedRetired *retention.Floors // see DB.Retire; the second is as of the last checkpoint
+	spans                 *spans
+	undo                  *undoList
+	spanFile              *spanFile            // of the last checkpoint
+	segments              []*index.SegmentFile // in the order of their ids
+	blocks                []*block             // by day, then from oldest written to newest
+	cells                 []*cellFile          // in the order of their first blocks
+	blocksID              uint64               // changes with blocks, and is unique in the process
+	heads                 []*head              // those awaiting a flush, then the one being written
+	recent                []*index.Recent      // beside heads
+	erasedAt              uint64               // the log entry of the last Erase since the DB was loaded, or 0
+	purging               bool                 // see DB.Purging
 }
 
 type sharedLayout struct {
@@ -106,12 +108,19 @@ type View struct {
 
 // A viewState is what a view shares with those that For and Joined derive from it.
 type viewState struct {
+	*viewFiles
+	floor   int64 // earlier samples are hidden; it stands in for the layout's
+	derived bool  // by From
+}
+
+// viewFiles is the part of that which it also shares with those that From derives.
+type viewFiles struct {
 	*sharedLayout
-	db    *DB
-	next  ID           // later series may be in heads that this view lacks
-	floor int64        // earlier samples are hidden; it stands in for the layout's
-	yield func()       // see YieldingView
-	cache *index.Cache // see UseCache
+	db     *DB
+	next   ID                // later series may be in heads that this view lacks
+	hidden *retention.Floors // see HideSome
+	yield  func()            // see YieldingView
+	cache  *index.Cache      // see UseCache
 
 	tenants     tenant.Scope // see ShowTo
 	tenantsHash uint64
@@ -137,8 +146,9 @@ func (db *DB) View() *View {
 	v := &struct { // one allocation
 		View
 		state viewState
-	}{state: viewState{sharedLayout: l, db: db, next: next, floor: l.floor, turns: l.undo.turns.Load()}}
-	v.viewState = &v.state
+		files viewFiles
+	}{files: viewFiles{sharedLayout: l, db: db, next: next, turns: l.undo.turns.Load()}}
+	v.viewState, v.state = &v.state, viewState{viewFiles: &v.files, floor: l.floor}
 	return &v.View
 }
 

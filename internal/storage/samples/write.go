@@ -248,7 +248,7 @@ func (db *DB) Expire(hideBefore, deleteBefore int64) {
 	w := &db.writer
 	if deleteBefore > w.deleted {
 		w.deleted = deleteBefore
-		db.deleteExpired()
+		db.forgetExpired(func(_ ID, last int64) bool { return last < deleteBefore })
 	}
 	if floor := max(hideBefore, w.deleted); floor != w.floor {
 		w.floor = floor
@@ -256,12 +256,12 @@ func (db *DB) Expire(hideBefore, deleteBefore int64) {
 	}
 }
 
-// deleteExpired starts a new epoch only when many series have been forgotten.
+// forgetExpired starts a new epoch only when many series have been forgotten.
 // Until then their ids are harmless in a cached selection: they read as empty.
-func (db *DB) deleteExpired() {
+func (db *DB) forgetExpired(expired func(id ID, last int64) bool) {
 	w := &db.writer
 	w.ahead = lookahead{}
-	forgotten := int64(w.spans.forget(w.deleted))
+	forgotten := int64(w.spans.forget(expired))
 	w.forgotten += forgotten
 	db.publish(func(l *layout) {
 		l.deleted = w.deleted

@@ -21,7 +21,7 @@ import (
 )
 
 // FuzzCells has counters and gauges that come and go around a midnight, in blocks that have tables of cells.
-// Some samples come after those blocks were written, some are native histograms, and the oldest may have expired.
+// Some samples come after those blocks were written, some are native histograms, and the oldest may have expired, of all series or of some.
 func FuzzCells(f *testing.F) {
 	for seed := range uint64(12) {
 		f.Add(seed)
@@ -70,7 +70,15 @@ func FuzzCells(f *testing.F) {
 		defer reference.Close()
 		hidden := chunktest.Pick(rng, math.MinInt64, start+rng.Int64N(cells*chunk.CellMillis), start+rng.Int64N(cells)*chunk.CellMillis)
 		db.Expire(hidden, math.MinInt64)
-		reference.Load(slices.DeleteFunc(all, func(s promql.Sample) bool { return s.T < hidden }))
+		oddHidden := int64(math.MinInt64)
+		if seed%2 == 1 {
+			oddHidden = start + int64(seed*7919%cells)*chunk.CellMillis + int64(seed%3)*minute
+			c.Shards[0].Hidden = hidingOdd(t, oddHidden)
+		}
+		reference.Load(slices.DeleteFunc(all, func(s promql.Sample) bool {
+			n := s.Metric.Get("n")
+			return s.T < hidden || s.T < oddHidden && n[len(n)-1]%2 == 1
+		}))
 		for i := range 36 {
 			g, width := chunktest.CellWindows(rng, start, start+cells*chunk.CellMillis)
 			if i%3 == 0 { // a rule, or a panel's last steps, whose windows have whole blocks

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
@@ -150,11 +151,16 @@ func addSamples(ctx context.Context, f *plan.Fragment, view *samples.View, ids [
 	if err := account.Reserve(128 * int64(f.Grid.Len)); err != nil {
 		return err
 	}
+	floorOf, floor := view.Floors(f.Lookup.MinT), int64(retention.None)
 	for i, id := range ids {
 		if i%fetchSeries == 0 {
 			reader.Prefetch(ids[i:min(i+fetchSeries, len(ids))])
 		}
 		if thins {
+			if floorOf != nil && floorOf(id) != floor {
+				floor = floorOf(id)
+				reader.Reset(view.From(floor), f.Lookup.MinT, f.Lookup.MaxT)
+			}
 			if err := reader.Read(id); err != nil {
 				return err
 			}

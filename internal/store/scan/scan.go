@@ -33,6 +33,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/partial"
@@ -52,6 +53,8 @@ type Shard struct {
 	Yield func()
 	// HiddenBefore, if not nil, replaces the replica's own bound of retention.
 	HiddenBefore *int64
+	// Hidden hides more of some series.
+	Hidden *retention.Floors
 	// Pin, unless it is 0, is the index of the last log entry whose samples the scan may see.
 	Pin uint64
 	// Open, unless it is 0, is the time from which on samples are expected: see pairs.Settled.
@@ -114,6 +117,7 @@ func (s *Scan) openViews() (err error) {
 		s.parts[i].view = view
 		view.ShowTo(s.fragment.Tenants)
 		view.UseCache(shard.Selections.derived)
+		view.HideSome(shard.Hidden)
 		if shard.HiddenBefore != nil {
 			view.HideBefore(*shard.HiddenBefore)
 		}

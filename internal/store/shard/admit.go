@@ -52,7 +52,8 @@ type entryWriter struct {
 	refused    map[samples.ID]bool // see noteRefused
 	histograms write.HistogramParser
 	electing   elections.Entry
-	sampleSum  uint64 // see hashSample
+	sampleSum  uint64      // see hashSample
+	floor      seriesFloor // see hasExpired
 
 	outcome
 }
@@ -147,6 +148,8 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 		return write.TooNew, nil
 	case r.T < a.expiry.oldest(a.settings):
 		return a.refuseUnlessStored(r, write.Expired)
+	case a.hasExpired(r.T):
+		return write.Expired, nil
 	case r.T <= a.seal.through && !a.Backfill:
 		return a.refuseUnlessStored(r, write.Sealed)
 	case r.T > a.After+a.maxAhead && a.Again:

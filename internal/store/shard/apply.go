@@ -75,14 +75,17 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
 	m.reach(m.versionAfter(a.header))
 	m.noteRestore(e)
-	m.adopt(a.offered)
+	if err := m.adopt(a.offered); err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
+	}
 	a.receipt.Stored = m.limitStored(a.header)
 	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
-	m.expire(e)
-	if a.Backfill && m.db.Deleted() > m.expiry.deleted && hasSampleIn(d.B, m.expiry.hidden(), m.db.Deleted()) {
-		if err := m.reopen(); err != nil {
-			return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
-		}
+	err := m.expire(e)
+	if err == nil && a.Backfill && m.refills(d.B) {
+		err = m.reopen()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	earliest, latest := m.present(e)
 	clockTrusted := a.clockTrusted || m.seal.isNew()
@@ -102,7 +105,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.tidyGroups()
 	written := m.written.Swap(e.Index) // before any of its samples can be seen
-	err := a.advanceHA()
+	err = a.advanceHA()
 	a.receipt.Moved = (len(d.B)+len(a.Pulses) > 0 || a.Exemplars != nil) && !m.owned.Takes(a.Range)
 	if err == nil && !a.receipt.Moved {
 		err = commands[a.kind](&a, d.B)
@@ -162,7 +165,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 // outage. It is left out, since moving the seal over it would refuse all writes for that long.
 func (m *Machine) present(e replica.Entry) (earliest, latest int64) {
 	stamp := e.Stamp
-	if gap := m.expiry.gap.Millis; gap > m.settings.Retention.Milliseconds() {
+	if gap := m.expiry.gap.Millis; gap > m.settings.LongestRetention().Milliseconds() {
 		stamp -= gap
 	}
 	return min(stamp, e.Wall), max(stamp, e.Wall)
@@ -173,16 +176,20 @@ func (m *Machine) wouldAdopt(offered settings.Settings) bool {
 }
 
 // adopt puts the settings of an entry in force, if they are newer.
-func (m *Machine) adopt(offered settings.Settings) {
+func (m *Machine) adopt(offered settings.Settings) error {
 	offered.Floors = m.followFloors(offered)
 	if m.wouldAdopt(offered) {
 		if m.config.Shard == settings.DecidingShard && m.settings.Version == 0 {
 			offered = m.founded(offered)
 		}
+		if err := m.obeyCuts(offered); err != nil {
+			return err
+		}
 		m.settings = offered
 		m.makeRoom()
 		m.config.OnSettings(offered)
 	}
+	return nil
 }
 
 // makeRoom has the limiter count active series afresh. It is called after anything that may have shrunk a population

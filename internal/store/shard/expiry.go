@@ -22,7 +22,7 @@ const (
 	expiryStepMillis = int64(time.Hour / time.Millisecond)
 )
 
-// expiry decides which samples are hidden, and which are deleted.
+// expiry decides which samples of all series are hidden, and which are deleted. See shorter.go for the series that expire sooner.
 //
 // Samples older than retention are hidden, and show again if retention is raised.
 // They are deleted once they have been hidden for a whole day without a break. From
@@ -148,10 +148,13 @@ func (x *expiry) expiredBefore(s settings.Settings) int64 {
 	return oldest - (oldest%expiryStepMillis+expiryStepMillis)%expiryStepMillis
 }
 
-// oldest returns the earliest sample time that is inside retention.
+// oldest returns the earliest sample time that is inside the longest retention.
 func (x *expiry) oldest(s settings.Settings) int64 {
-	return x.lastStamp - max(x.gap.Millis, x.behind) - s.Retention.Milliseconds()
+	return x.now() - s.LongestRetention().Milliseconds()
 }
+
+// now returns the time from which a sample's age is counted.
+func (x *expiry) now() int64 { return x.lastStamp - max(x.gap.Millis, x.behind) }
 
 // hidden returns the time before which samples are hidden.
 func (x *expiry) hidden() int64 {

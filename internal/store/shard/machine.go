@@ -70,6 +70,7 @@ type Machine struct {
 	reached   version.Cluster   // the highest of any entry or settings so far
 	owned     Hashes
 	expiry    expiry
+	shorter   shorter
 	seal      seal
 	settling  settling
 	period    period

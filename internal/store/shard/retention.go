@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -12,7 +13,7 @@ import (
 
 // expire hides, shows again and deletes samples, as of an entry. That is no change for the
 // feed to report, since reads and caches go by a bound of their own (feed.Demand).
-func (m *Machine) expire(e replica.Entry) {
+func (m *Machine) expire(e replica.Entry) error {
 	switch deleted := m.expiry.deleted; {
 	case m.reached < version.V3:
 		m.expiry.advance(e.Stamp, e.Wall, m.settings)
@@ -28,6 +29,7 @@ func (m *Machine) expire(e replica.Entry) {
 		m.expiry.age(e.Stamp, e.Wall, m.settings)
 	}
 	m.expireSamples()
+	return m.ageShorter(e.Recovery != m.recovery)
 }
 
 func (m *Machine) noteRestore(e replica.Entry) {
@@ -101,7 +103,19 @@ func (m *Machine) reopen() error {
 		return err
 	}
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
-	return nil
+	return m.ageShorter(false)
+}
+
+// refills reports whether a backfill's records may have a sample that is inside retention, of a time that the DB has deleted.
+func (m *Machine) refills(records []byte) bool {
+	deleted := int64(retention.None)
+	if m.db.Deleted() > m.expiry.deleted {
+		deleted = m.db.Deleted()
+	}
+	if m.shorter.raised {
+		deleted = max(deleted, m.db.Retired().Latest())
+	}
+	return deleted > m.expiry.hidden() && hasSampleIn(records, m.expiry.hidden(), deleted)
 }
 
 // hasSampleIn reports whether any of some records is from one time up to another.
@@ -123,7 +137,8 @@ type Policy struct {
 	DeletedBefore   int64 // and these cannot be brought back
 	LacksBefore     int64 // see expiry
 	Gap             Gap
-	confirmed       int64 // see expiry
+	Cuts, DueCut    retention.EncodedHorizons // those that it has obeyed, and in the deciding shard the next
+	confirmed       int64                     // see expiry
 	awaitsFloor     bool
 }
 
@@ -131,7 +146,7 @@ func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.lacksBefore, m.expiry.gap, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.lacksBefore, m.expiry.gap, m.settings.Retentions.Cuts, m.shorter.due, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

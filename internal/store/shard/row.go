@@ -33,6 +33,6 @@ func (a *entryWriter) applyRow(row *write.Row) error {
 
 // admitsAny reports whether admit would hand a sample of any series at this time to store. A backfill makes few series active, so it is left out.
 func (a *entryWriter) admitsAny(t int64) bool {
-	return t <= min(a.stamp, a.After)+a.maxAhead && t >= a.expiry.oldest(a.settings) && t > max(a.seal.through, a.tombstones.all.last) &&
+	return t <= min(a.stamp, a.After)+a.maxAhead && t >= max(a.expiry.oldest(a.settings), a.shorter.refused.Latest()) && t > max(a.seal.through, a.tombstones.all.last) &&
 		a.After > a.lapsed && len(a.barred) == 0 && !a.Backfill
 }

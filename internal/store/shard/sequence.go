@@ -38,7 +38,7 @@ func (a *entryWriter) applySequence(s *write.Sequence) (err error) {
 // admitsHistory reports whether admit would hand a backfill's samples between two times to store, and
 // that would do nothing for them but append them and note the change.
 func (a *entryWriter) admitsHistory(first, last int64) bool {
-	return last <= min(a.stamp, a.After)+a.maxAhead && first >= a.expiry.oldest(a.settings) && a.After > a.lapsed && len(a.barred) == 0 &&
+	return last <= min(a.stamp, a.After)+a.maxAhead && first >= a.expiry.oldest(a.settings) && !a.hasExpired(first) && a.After > a.lapsed && len(a.barred) == 0 &&
 		!a.activates(last) && (a.stamp > a.sweepsUntil || last+ha.Lookback < a.seal.through)
 }
 

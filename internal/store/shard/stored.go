@@ -32,7 +32,7 @@ func storedLimit(v version.Cluster, s settings.Settings, room int64) write.Store
 	if v < version.V2 {
 		return write.StoredLimit{Series: s.MaxSeries * leastStoredPerActive}
 	}
-	allowed := s.MaxSeries * storedPerActive(s.Retention)
+	allowed := s.MaxSeries * storedPerActive(s.LongestRetention())
 	if room > 0 && (allowed == 0 || room < allowed) {
 		return write.StoredLimit{Series: room, ByMemory: true}
 	}

@@ -37,13 +37,17 @@ type Settings struct {
 	TenantLimits         []byte                 `protobuf:"bytes,11,opt,name=tenant_limits,json=tenantLimits,proto3" json:"tenant_limits,omitempty"` // a LimitTable, or in a poll or its report a zero byte and a hash of one
 	StoresRules          bool                   `protobuf:"varint,14,opt,name=stores_rules,json=storesRules,proto3" json:"stores_rules,omitempty"`
 	HasTenants           bool                   `protobuf:"varint,16,opt,name=has_tenants,json=hasTenants,proto3" json:"has_tenants,omitempty"`
-	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"`                                        // from cluster version 3 on; newest first
-	FoundedAt            uint32                 `protobuf:"varint,21,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`                // from cluster version 4 on
-	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"`    // from cluster version 4 on
-	ExemplarMemory       int64                  `protobuf:"varint,31,opt,name=exemplar_memory,json=exemplarMemory,proto3" json:"exemplar_memory,omitempty"` // likewise
-	Placement            int64                  `protobuf:"varint,32,opt,name=placement,proto3" json:"placement,omitempty"`                                 // likewise
-	HasRows              bool                   `protobuf:"varint,33,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`                      // likewise
-	BornWithRows         bool                   `protobuf:"varint,34,opt,name=born_with_rows,json=bornWithRows,proto3" json:"born_with_rows,omitempty"`     // likewise
+	Floors               []*Floor               `protobuf:"bytes,20,rep,name=floors,proto3" json:"floors,omitempty"`                                                              // from cluster version 3 on; newest first
+	FoundedAt            uint32                 `protobuf:"varint,21,opt,name=founded_at,json=foundedAt,proto3" json:"founded_at,omitempty"`                                      // from cluster version 4 on
+	PartialBefore        int64                  `protobuf:"varint,30,opt,name=partial_before,json=partialBefore,proto3" json:"partial_before,omitempty"`                          // from cluster version 4 on
+	ExemplarMemory       int64                  `protobuf:"varint,31,opt,name=exemplar_memory,json=exemplarMemory,proto3" json:"exemplar_memory,omitempty"`                       // likewise
+	Placement            int64                  `protobuf:"varint,32,opt,name=placement,proto3" json:"placement,omitempty"`                                                       // likewise
+	HasRows              bool                   `protobuf:"varint,33,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`                                            // likewise
+	BornWithRows         bool                   `protobuf:"varint,34,opt,name=born_with_rows,json=bornWithRows,proto3" json:"born_with_rows,omitempty"`                           // likewise
+	RetentionPolicy      []byte                 `protobuf:"bytes,40,opt,name=retention_policy,json=retentionPolicy,proto3" json:"retention_policy,omitempty"`                     // likewise: a fanout.retention.Policy
+	LongestInPolicyNanos int64                  `protobuf:"varint,41,opt,name=longest_in_policy_nanos,json=longestInPolicyNanos,proto3" json:"longest_in_policy_nanos,omitempty"` // likewise
+	Cuts                 []byte                 `protobuf:"bytes,42,opt,name=cuts,proto3" json:"cuts,omitempty"`                                                                  // likewise: a fanout.retention.Horizons
+	CutsAfter            int64                  `protobuf:"varint,43,opt,name=cuts_after,json=cutsAfter,proto3" json:"cuts_after,omitempty"`                                      // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -218,6 +222,34 @@ func (x *Settings) GetBornWithRows() bool {
 	return false
 }
 
+func (x *Settings) GetRetentionPolicy() []byte {
+	if x != nil {
+		return x.RetentionPolicy
+	}
+	return nil
+}
+
+func (x *Settings) GetLongestInPolicyNanos() int64 {
+	if x != nil {
+		return x.LongestInPolicyNanos
+	}
+	return 0
+}
+
+func (x *Settings) GetCuts() []byte {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
+func (x *Settings) GetCutsAfter() int64 {
+	if x != nil {
+		return x.CutsAfter
+	}
+	return 0
+}
+
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -370,7 +402,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x84\x06\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x99\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -395,7 +427,12 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x0fexemplar_memory\x18\x1f \x01(\x03R\x0eexemplarMemory\x12\x1c\n" +
 	"\tplacement\x18  \x01(\x03R\tplacement\x12\x19\n" +
 	"\bhas_rows\x18! \x01(\bR\ahasRows\x12$\n" +
-	"\x0eborn_with_rows\x18\" \x01(\bR\fbornWithRows\"9\n" +
+	"\x0eborn_with_rows\x18\" \x01(\bR\fbornWithRows\x12)\n" +
+	"\x10retention_policy\x18( \x01(\fR\x0fretentionPolicy\x125\n" +
+	"\x17longest_in_policy_nanos\x18) \x01(\x03R\x14longestInPolicyNanos\x12\x12\n" +
+	"\x04cuts\x18* \x01(\fR\x04cuts\x12\x1d\n" +
+	"\n" +
+	"cuts_after\x18+ \x01(\x03R\tcutsAfter\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +

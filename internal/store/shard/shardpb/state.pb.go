@@ -61,6 +61,8 @@ type State struct {
 	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                         // by level; from cluster version 4
 	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                           // likewise
 	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                  // likewise
+	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                              // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
+	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                // likewise; only in the shard that decides the settings
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -305,6 +307,72 @@ func (x *State) GetFence() *Fence {
 	return nil
 }
 
+func (x *State) GetRetired() []byte {
+	if x != nil {
+		return x.Retired
+	}
+	return nil
+}
+
+func (x *State) GetGraces() []*Grace {
+	if x != nil {
+		return x.Graces
+	}
+	return nil
+}
+
+type Grace struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Horizon       []byte                 `protobuf:"bytes,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // a fanout.retention.Horizons of one
+	Since         int64                  `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`    // by the shard's uptime
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Grace) Reset() {
+	*x = Grace{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Grace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Grace) ProtoMessage() {}
+
+func (x *Grace) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Grace.ProtoReflect.Descriptor instead.
+func (*Grace) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Grace) GetHorizon() []byte {
+	if x != nil {
+		return x.Horizon
+	}
+	return nil
+}
+
+func (x *Grace) GetSince() int64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 type Fence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
@@ -317,7 +385,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +397,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +410,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -384,7 +452,7 @@ type Grave struct {
 
 func (x *Grave) Reset() {
 	*x = Grave{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +464,7 @@ func (x *Grave) String() string {
 func (*Grave) ProtoMessage() {}
 
 func (x *Grave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +477,7 @@ func (x *Grave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grave.ProtoReflect.Descriptor instead.
 func (*Grave) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Grave) GetKey() *placementpb.ID {
@@ -448,7 +516,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +528,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +541,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Standing) GetHasRowsIn() uint64 {
@@ -536,7 +604,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -548,7 +616,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -561,7 +629,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Progress) GetShard() uint32 {
@@ -597,7 +665,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +677,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +690,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Tombstones) GetHashes() []uint64 {
@@ -657,7 +725,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -669,7 +737,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -682,7 +750,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -719,7 +787,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -731,7 +799,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -744,7 +812,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -792,7 +860,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -804,7 +872,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -817,7 +885,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Era) GetId() uint64 {
@@ -844,7 +912,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +924,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +937,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -904,7 +972,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +984,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +997,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -1013,7 +1081,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1025,7 +1093,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1038,7 +1106,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -1072,7 +1140,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1084,7 +1152,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1097,7 +1165,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -1125,7 +1193,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1205,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1218,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -1193,7 +1261,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1273,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1286,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -1308,7 +1376,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1388,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1401,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1360,7 +1428,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1440,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1453,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1416,7 +1484,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1496,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1509,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1496,7 +1564,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1576,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1589,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Label) GetName() []byte {
@@ -1548,7 +1616,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1628,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1641,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1603,7 +1671,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1683,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1696,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1671,7 +1739,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1683,7 +1751,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1696,7 +1764,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1731,7 +1799,8 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xf1\t\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xb8\n" +
+	"\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1767,7 +1836,12 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"tombstones\x18Z \x03(\v2\x18.fanout.shard.TombstonesR\n" +
 	"tombstones\x124\n" +
 	"\texemplars\x18[ \x01(\v2\x16.fanout.exemplars.ListR\texemplars\x12)\n" +
-	"\x05fence\x18d \x01(\v2\x13.fanout.shard.FenceR\x05fenceJ\x04\bQ\x10R\"\xa9\x01\n" +
+	"\x05fence\x18d \x01(\v2\x13.fanout.shard.FenceR\x05fence\x12\x18\n" +
+	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
+	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06gracesJ\x04\bQ\x10R\"7\n" +
+	"\x05Grace\x12\x18\n" +
+	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\xa9\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12+\n" +
@@ -1897,83 +1971,85 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Fence)(nil),               // 1: fanout.shard.Fence
-	(*Grave)(nil),               // 2: fanout.shard.Grave
-	(*Standing)(nil),            // 3: fanout.shard.Standing
-	(*Progress)(nil),            // 4: fanout.shard.Progress
-	(*Tombstones)(nil),          // 5: fanout.shard.Tombstones
-	(*LastDeletion)(nil),        // 6: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 7: fanout.shard.Birth
-	(*Era)(nil),                 // 8: fanout.shard.Era
-	(*Lead)(nil),                // 9: fanout.shard.Lead
-	(*Seal)(nil),                // 10: fanout.shard.Seal
-	(*Settling)(nil),            // 11: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 12: fanout.shard.YoungWrite
-	(*Period)(nil),              // 13: fanout.shard.Period
-	(*Expiry)(nil),              // 14: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 15: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 16: fanout.shard.ChangeLog
-	(*Change)(nil),              // 17: fanout.shard.Change
-	(*Label)(nil),               // 18: fanout.shard.Label
-	(*Lineage)(nil),             // 19: fanout.shard.Lineage
-	(*Copies)(nil),              // 20: fanout.shard.Copies
-	(*HAGroup)(nil),             // 21: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 22: fanout.settings.Settings
-	(*ha.State)(nil),            // 23: fanout.ha.State
-	(*rulestore.State)(nil),     // 24: fanout.rulestore.State
-	(*placementpb.Change)(nil),  // 25: fanout.placement.Change
-	(*ApplyHash)(nil),           // 26: fanout.shard.ApplyHash
-	(*ha.IdPage)(nil),           // 27: fanout.ha.IdPage
-	(*exemplarspb.List)(nil),    // 28: fanout.exemplars.List
-	(*placementpb.Row)(nil),     // 29: fanout.placement.Row
-	(*placementpb.ID)(nil),      // 30: fanout.placement.ID
-	(*Range)(nil),               // 31: fanout.shard.Range
-	(*Numbering)(nil),           // 32: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 33: fanout.pairs.Ledger
+	(*Grace)(nil),               // 1: fanout.shard.Grace
+	(*Fence)(nil),               // 2: fanout.shard.Fence
+	(*Grave)(nil),               // 3: fanout.shard.Grave
+	(*Standing)(nil),            // 4: fanout.shard.Standing
+	(*Progress)(nil),            // 5: fanout.shard.Progress
+	(*Tombstones)(nil),          // 6: fanout.shard.Tombstones
+	(*LastDeletion)(nil),        // 7: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 8: fanout.shard.Birth
+	(*Era)(nil),                 // 9: fanout.shard.Era
+	(*Lead)(nil),                // 10: fanout.shard.Lead
+	(*Seal)(nil),                // 11: fanout.shard.Seal
+	(*Settling)(nil),            // 12: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 13: fanout.shard.YoungWrite
+	(*Period)(nil),              // 14: fanout.shard.Period
+	(*Expiry)(nil),              // 15: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 16: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 17: fanout.shard.ChangeLog
+	(*Change)(nil),              // 18: fanout.shard.Change
+	(*Label)(nil),               // 19: fanout.shard.Label
+	(*Lineage)(nil),             // 20: fanout.shard.Lineage
+	(*Copies)(nil),              // 21: fanout.shard.Copies
+	(*HAGroup)(nil),             // 22: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 23: fanout.settings.Settings
+	(*ha.State)(nil),            // 24: fanout.ha.State
+	(*rulestore.State)(nil),     // 25: fanout.rulestore.State
+	(*placementpb.Change)(nil),  // 26: fanout.placement.Change
+	(*ApplyHash)(nil),           // 27: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 28: fanout.ha.IdPage
+	(*exemplarspb.List)(nil),    // 29: fanout.exemplars.List
+	(*placementpb.Row)(nil),     // 30: fanout.placement.Row
+	(*placementpb.ID)(nil),      // 31: fanout.placement.ID
+	(*Range)(nil),               // 32: fanout.shard.Range
+	(*Numbering)(nil),           // 33: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 34: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	8,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	9,  // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	10, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	11, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	13, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	22, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	14, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	16, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	23, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	20, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	24, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	25, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
-	19, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	26, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	7,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	6,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	27, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
-	5,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
-	28, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
-	1,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
-	29, // 20: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
-	2,  // 21: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
-	3,  // 22: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
-	30, // 23: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	4,  // 24: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
-	31, // 25: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	12, // 26: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	15, // 27: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	17, // 28: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	18, // 29: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	32, // 30: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	32, // 31: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	21, // 32: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	33, // 33: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	9,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	10, // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	11, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	12, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	14, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	23, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	15, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	17, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	24, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	21, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	25, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	26, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
+	20, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	27, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	8,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	7,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	28, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
+	6,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	29, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
+	2,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
+	1,  // 20: fanout.shard.State.graces:type_name -> fanout.shard.Grace
+	30, // 21: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
+	3,  // 22: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
+	4,  // 23: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
+	31, // 24: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	5,  // 25: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
+	32, // 26: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	13, // 27: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	16, // 28: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	18, // 29: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	19, // 30: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	33, // 31: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	33, // 32: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	22, // 33: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	34, // 34: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -1982,14 +2058,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 		return
 	}
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[14].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

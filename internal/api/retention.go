@@ -1,0 +1,83 @@
+package api
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/common/model"
+
+	"github.com/fanoutdb/fanout/internal/base/retention"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+)
+
+// Retentions is the part of Settings that says which series are not kept as long as the cluster's retention says.
+type Retentions struct {
+	// RetentionFilters has each filter as SELECTOR:DURATION, the longest first. Only operators see them.
+	RetentionFilters []string `json:"retentionFilters,omitempty"`
+	// TenantRetentions has that of each tenant which has its own.
+	TenantRetentions map[string]string `json:"tenantRetentions,omitempty"`
+	// LongestRetention is the longest that a series of the tenants who ask may have.
+	LongestRetention string `json:"longestRetention,omitempty"`
+}
+
+// retentionsFor returns those that concern some tenants, or all for an operator.
+func retentionsFor(asker tenant.Scope, s settings.Settings) (shown Retentions) {
+	if !s.Retentions.Differ() {
+		return shown
+	}
+	policy, longest := s.Retentions.Policy(), time.Duration(0)
+	for _, f := range policy.Filters {
+		if longest = max(longest, f.Keep); asker.IsZero() {
+			shown.RetentionFilters = append(shown.RetentionFilters, f.String())
+		}
+	}
+	shown.TenantRetentions = map[string]string{}
+	for name, keep := range policy.ByTenant() {
+		if asker.IsZero() || asker.Includes(name) {
+			shown.TenantRetentions[name] = model.Duration(keep).String()
+		}
+	}
+	names := asker.Names()
+	if asker.IsZero() {
+		names = []string{s.Heir()}
+	}
+	for _, name := range names {
+		longest = max(longest, policy.OfTenant(name, s.Retention))
+	}
+	shown.LongestRetention = model.Duration(longest).String()
+	return shown
+}
+
+// parseFilters reads the values of the parameter retention.FilterFlag.
+func parseFilters(texts []string) (filters []retention.Filter, _ error) {
+	given := map[string]time.Duration{}
+	for _, text := range texts {
+		f, err := retention.ParseFilter(text)
+		if err != nil {
+			return nil, fmt.Errorf("--%s: %w", retention.FilterFlag, err)
+		}
+		if keep, again := given[f.Selector]; again && keep != f.Keep {
+			return nil, fmt.Errorf("--%s: %s is given more than once, with different durations", retention.FilterFlag, f.Selector)
+		}
+		given[f.Selector], filters = f.Keep, append(filters, f)
+	}
+	return filters, nil
+}
+
+// takeRetention removes the retention from the parameters of a change of one tenant's settings, or of settings.AllTenants.
+func takeRetention(text map[string]string, of string) (change retention.Change, _ error) {
+	value, given := text[settings.RetentionName]
+	if !given {
+		return change, nil
+	}
+	delete(text, settings.RetentionName)
+	if of == settings.AllTenants {
+		return change, fmt.Errorf("a tenant without a retention of its own has the cluster's: leave out --%s", OfAllTenants)
+	}
+	keep, err := retention.ParseDuration(value)
+	if err != nil {
+		return change, fmt.Errorf("--%s: %w", settings.RetentionName, err)
+	}
+	return retention.Change{Tenants: map[string]time.Duration{of: keep}}, nil
+}
