@@ -102,16 +102,36 @@ func (r *Router) guessPlaces(req *request) error {
 	for _, run := range req.runs {
 		guesser.Foresee(run.Target)
 	}
+	var probed []int
+	probing := req.account.Scope()
+	defer probing.Close()
 	for n, run := range req.runs {
-		series := req.series[run.first:]
-		if n+1 < len(req.runs) {
-			series = req.series[run.first:req.runs[n+1].first]
+		switch series := req.seriesOfRun(n); {
+		case !guesser.Begin(run.Target, req.at(series[0].key)):
+		case guesser.Unseen() && !req.backfill && probing.Reserve(guesser.ProbeBytes(len(series))) == nil:
+			req.digestSeries()
+			guesser.Probe(run.Target, len(series), func(i int) (topology.Hash, *samples.Digest) { return series[i].place, &series[i].digest })
+			probed = append(probed, n)
+		default:
+			req.placeRun(guesser, series)
 		}
-		if guesser.Begin(run.Target, req.at(series[0].key)) {
+	}
+	if len(probed) > 0 {
+		guesser.AwaitProbes(r.ctx)
+	}
+	for _, n := range probed {
+		if series := req.seriesOfRun(n); guesser.Begin(req.runs[n].Target, req.at(series[0].key)) {
 			req.placeRun(guesser, series)
 		}
 	}
 	return nil
+}
+
+func (r *request) seriesOfRun(n int) []requestSeries {
+	if n+1 < len(r.runs) {
+		return r.series[r.runs[n].first:r.runs[n+1].first]
+	}
+	return r.series[r.runs[n].first:]
 }
 
 var guessers = sync.Pool{New: func() any { return new(route.Guesser) }}

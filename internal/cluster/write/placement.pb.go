@@ -205,9 +205,11 @@ func (x *KeyCount) GetSeries() int64 {
 
 // A LocateQuestion asks a shard whether it has kin of some series.
 type LocateQuestion struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // as in Placement
-	Keys          []*Sought              `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // as in Placement
+	Keys  []*Sought              `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// In place of all that, the digests of some series, end to end. The answer says which the shard has, and promises nothing.
+	Digests       []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +254,13 @@ func (x *LocateQuestion) GetEpoch() uint64 {
 func (x *LocateQuestion) GetKeys() []*Sought {
 	if x != nil {
 		return x.Keys
+	}
+	return nil
+}
+
+func (x *LocateQuestion) GetDigests() []byte {
+	if x != nil {
+		return x.Digests
 	}
 	return nil
 }
@@ -444,10 +453,11 @@ const file_internal_cluster_write_placement_proto_rawDesc = "" +
 	"\acrowded\x18\x03 \x03(\v2\x16.fanout.write.KeyCountR\acrowded\"H\n" +
 	"\bKeyCount\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x02id\x12\x16\n" +
-	"\x06series\x18\x02 \x01(\x03R\x06series\"P\n" +
+	"\x06series\x18\x02 \x01(\x03R\x06series\"j\n" +
 	"\x0eLocateQuestion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
-	"\x04keys\x18\x02 \x03(\v2\x14.fanout.write.SoughtR\x04keys\"[\n" +
+	"\x04keys\x18\x02 \x03(\v2\x14.fanout.write.SoughtR\x04keys\x12\x18\n" +
+	"\adigests\x18\x03 \x01(\fR\adigests\"[\n" +
 	"\x06Sought\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.fanout.placement.RowR\x03row\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\fR\x03job\x12\x16\n" +

@@ -214,7 +214,7 @@ func (r *Router) locate(ctx context.Context, table *placement.Table, layout *top
 	done := make(chan *question, len(questions))
 	for _, q := range questions {
 		q.done = done
-		r.inquiryOf(q.to.Shard).submit(ctx, q)
+		r.inquiryOf(lane{shard: q.to.Shard}).submit(ctx, q)
 	}
 	unsure := map[*sought]bool{}
 	// A shard that has kin settles the matter, so series that exist wait for no other candidate.
@@ -225,7 +225,7 @@ func (r *Router) locate(ctx context.Context, table *placement.Table, layout *top
 		case q = <-done:
 		case <-ctx.Done():
 			shard := slices.Min(slices.Collect(maps.Keys(questions)))
-			return nil, fmt.Errorf("shard %d did not say which series it has: %w", shard, cmp.Or(r.inquiryOf(shard).lastProblem(), ctx.Err()))
+			return nil, fmt.Errorf("shard %d did not say which series it has: %w", shard, cmp.Or(r.inquiryOf(lane{shard: shard}).lastProblem(), ctx.Err()))
 		}
 		delete(questions, q.to.Shard)
 		if q.deletion.At != 0 {

@@ -64,6 +64,9 @@ type Guesser struct {
 
 	state      targetState
 	generation int // the target's
+
+	probed    map[Target]*probedTarget
+	questions map[int]*question // by shard
 }
 
 type targetState uint8

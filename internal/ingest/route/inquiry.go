@@ -19,9 +19,8 @@ import (
 const (
 	// mostHashes keeps a call under a megabyte, and a leader's work on it to some milliseconds.
 	mostHashes = 1 << 16
-	// A node that has just started asks about all that it is sent. callGap spaces the calls to each shard,
-	// times the number of shards, so that it makes at most 10,000 a second.
-	callGap = 100 * time.Microsecond
+	// mostCalls is how many a node makes in a second. Beyond that, questions wait and share calls.
+	mostCalls = 5000
 	// callTimeout is how long a call goes on before those who still wait for it are counted again.
 	callTimeout = 4 * time.Second
 )
@@ -33,6 +32,11 @@ type question struct {
 	keys   []*aboutKey
 	hashes int
 	asker  context.Context
+
+	// A question has these in place of keys if it only probes.
+	probes  []*probe // for the asker alone
+	digests []byte
+	has     []bool // nil if the shard has split
 
 	done        chan<- *question // has room
 	deletion    Deletion
@@ -65,7 +69,13 @@ func (q *question) add(k *sought, series int32, hash topology.Hash) {
 	}
 }
 
-// An inquiry carries the questions of many requests to one shard, with one call in flight.
+// A lane keeps probes from waiting behind searches, which may need a shard's log and its index.
+type lane struct {
+	shard   int
+	probing bool
+}
+
+// An inquiry carries the questions of many requests in one lane, with one call in flight.
 type inquiry struct {
 	router *Router
 
@@ -75,10 +85,10 @@ type inquiry struct {
 	problem error // why the last call failed, if it did
 }
 
-func (r *Router) inquiryOf(shard int) *inquiry {
-	found, ok := r.inquiries.Load(shard)
+func (r *Router) inquiryOf(l lane) *inquiry {
+	found, ok := r.inquiries.Load(l)
 	if !ok {
-		found, _ = r.inquiries.LoadOrStore(shard, &inquiry{router: r})
+		found, _ = r.inquiries.LoadOrStore(l, &inquiry{router: r})
 	}
 	return found.(*inquiry)
 }
@@ -101,15 +111,14 @@ func (in *inquiry) lastProblem() error {
 
 func (in *inquiry) run() {
 	for some := in.take(); len(some) > 0; some = in.take() {
-		began := time.Now()
+		next := time.Now().Add(in.router.calls.Reserve().Delay())
 		err := in.router.ask(some)
-		gap := callGap * time.Duration(in.router.leaders.Splits.Layout().Len())
 		in.mu.Lock()
 		if in.problem = err; err != nil {
-			in.waiting, gap = append(some, in.waiting...), leader.RetryPause
+			in.waiting, next = append(some, in.waiting...), time.Now().Add(leader.RetryPause)
 		}
 		in.mu.Unlock()
-		sleep.For(in.router.ctx, gap-time.Since(began))
+		sleep.For(in.router.ctx, time.Until(next))
 	}
 }
 
@@ -147,7 +156,7 @@ func (r *Router) ask(questions []*question) error {
 	case answer.Fence != nil:
 		r.Learn(answer.Fence)
 	default:
-		if err := deal(answer.Present, abouts); err != nil {
+		if err := deal(answer.Present, questions, abouts); err != nil {
 			return err
 		}
 	}
@@ -177,6 +186,9 @@ func merge(questions []*question) (*write.LocateQuestion, []*aboutKey) {
 		}
 	}
 	asked := &write.LocateQuestion{Epoch: questions[0].epoch}
+	for _, q := range questions {
+		asked.Digests = append(asked.Digests, q.digests...)
+	}
 	var abouts []*aboutKey
 	for _, id := range ids {
 		key := &write.Sought{Row: byID[id][0].row.Proto(), Job: []byte(byID[id][0].job)}
@@ -188,13 +200,19 @@ func merge(questions []*question) (*write.LocateQuestion, []*aboutKey) {
 	return asked, abouts
 }
 
-func deal(present []bool, abouts []*aboutKey) error {
+func deal(present []bool, questions []*question, abouts []*aboutKey) error {
 	want := 0
+	for _, q := range questions {
+		want += len(q.probes)
+	}
 	for _, about := range abouts {
 		want += len(about.hashes)
 	}
 	if len(present) != want {
 		return errors.New("its leader's answer does not fit the question")
+	}
+	for _, q := range questions {
+		q.has, present = present[:len(q.probes)], present[len(q.probes):]
 	}
 	for _, about := range abouts {
 		about.present, present = present[:len(about.hashes)], present[len(about.hashes):]

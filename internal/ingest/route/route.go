@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/placement"
@@ -55,13 +56,14 @@ type Router struct {
 	hintBytes int64
 	account   *budget.Account // nil after Close
 
-	inquiries sync.Map                  // by shard
+	inquiries sync.Map                  // by lane
+	calls     *rate.Limiter             // of all inquiries
 	muteUntil atomic.Pointer[time.Time] // see widenPatience
 
 	laterEpoch atomic.Bool // a shard has had one, and the deciding shard has not been asked since
 
-	sought    *prometheus.CounterVec
-	questions prometheus.Counter
+	sought            *prometheus.CounterVec
+	probed, questions prometheus.Counter
 }
 
 // New returns a router whose calls end with ctx. The caller closes it.
@@ -72,6 +74,8 @@ func New(ctx context.Context, rows Rows, leaders *leader.Client, pool *budget.Po
 		sought: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "fanout_ingest_located_series_total", Help: "Series whose shard this node had to ask for, by whether one had them or their kin.",
 		}, []string{"found"}),
+		calls:     rate.NewLimiter(mostCalls, mostCalls/10),
+		probed:    metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_ingest_probed_targets_total", Help: "Targets for whose window this node had to ask, by a few of their series."}),
 		questions: metrics.NewCounter(prometheus.CounterOpts{Name: "fanout_ingest_locate_calls_total", Help: "Calls that asked a shard which series it has."}),
 	}
 }

@@ -17,6 +17,10 @@ import (
 // Locate says which of some series have kin on the shard. It first commits the question's rows and epoch, if they are news.
 // It needs no read index: what a fence has once shut out stays out, and a sender who is told of kin that have gone is turned back.
 func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.LocateAnswer, error) {
+	if len(q.Digests) > 0 {
+		present, err := r.machine.hasSeries(q.Digests)
+		return &write.LocateAnswer{Present: present}, r.unavailableIfDamaged(err)
+	}
 	p := &write.Placement{Epoch: q.Epoch}
 	for _, sought := range q.Keys {
 		p.Rows = append(p.Rows, sought.Row)
@@ -29,6 +33,22 @@ func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.L
 		answer.Provisional = r.awaitTold(ctx) != nil
 	}
 	return answer, r.unavailableIfDamaged(err)
+}
+
+// hasSeries answers for digests that are end to end.
+func (m *Machine) hasSeries(digests []byte) (present []bool, err error) {
+	const size = len(samples.Digest{})
+	if len(digests)%size != 0 {
+		return nil, failure.New(failure.BadData, "shard %d: a digest is cut short", m.config.Shard)
+	}
+	view := m.db.View()
+	defer view.Close()
+	defer view.Catch(debug.SetPanicOnFault(true), &err)
+	for digest := range slices.Chunk(digests, size) {
+		_, has := view.Lookup((*samples.Digest)(digest))
+		present = append(present, has)
+	}
+	return present, nil
 }
 
 // raiseFence returns once the replica has adopted what it can of some terms.
