@@ -120,14 +120,17 @@ func New(config Config) *Node {
 	if config.Pool != nil {
 		stageMemory = config.Pool.Size() / 2
 	}
+	// Summaries, and the shards that selectors match, each have this much of the cache's memory. Summaries borrow the rest from the pool.
+	skippingBytes := min(config.CacheBytes/64, 16<<20)
 	n := &Node{
 		asks:    lru.New[question, *atomic.Int64](questionsKept),
 		Watcher: feed.Watch(config.Name, config.MemoryPath, config.Topology, config.Peers, config.Now),
 		config:  config,
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		skipper: root.NewSkipper(leastSkipping),
-		cache:   cache.New(config.CacheBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
+		cache:   cache.New(config.CacheBytes-2*skippingBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
+	n.ChargeSummaries(config.Pool, skippingBytes)
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
 	n.sharer.ShortOfCores = config.ShortOfCores
 	n.standing = newStanding(min(config.CacheBytes/32, standingBytes), config.Registerer)
@@ -142,7 +145,7 @@ func New(config Config) *Node {
 	}, []string{"source"})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout,
+		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout, FinderBytes: skippingBytes,
 	})
 	n.queue.PutOff, n.queue.ShortOfCores = n.putOff, config.ShortOfCores
 	n.keepTopology(config.Topology)

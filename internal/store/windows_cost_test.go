@@ -71,6 +71,37 @@ func TestANodeAsksWhereSeriesAreOnlyUntilItKnows(t *testing.T) {
 	})
 }
 
+func TestAColdNodeSearchesOnlyForSeriesThatHaveLeftTheirTarget(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startRouted(t, 0, 6, placement.Windows)
+		rows, job := &placed{&loaded{Cluster: c.Cluster, t: t}}, placement.Key{Job: "api"}
+		var all []routedSample
+		pods := 0
+		for _, window := range [][]int{{0, 1}, {1, 2}, {0, 1, 2, 3, 4, 5}, {1, 5}} { // Each shares shards with others.
+			rows.moveTo(window...)
+			time.Sleep(6 * time.Second)
+			for range 5 {
+				some := c.scrape(job, pods, time.Now().UnixMilli())
+				c.requireWritten(c.node(0), some)
+				all, pods = append(all, some...), pods+1
+			}
+		}
+		cold := c.startNode()
+		all = later(all)
+		c.requireWritten(cold, all)
+		require.EqualValues(t, pods, cold.count("fanout_ingest_probed_targets_total"))
+		require.Zero(t, cold.count("fanout_ingest_located_series_total"))
+		require.Zero(t, cold.count("fanout_ingest_batch_label_resends_total"))
+		require.LessOrEqual(t, cold.count("fanout_ingest_locate_calls_total"), float64(len(c.Layout.Shards)))
+
+		c.requireWritten(c.node(0), c.scrape(job, 0, all[0].t+1)) // Some of these series begin late, in the newest window.
+		cold = c.startNode()
+		c.requireWritten(cold, slices.Concat(c.scrape(job, 0, all[0].t+2), later(later(later(all)))))
+		require.Less(t, cold.count("fanout_ingest_located_series_total"), 2.0*float64(len(all)/pods))
+		c.check()
+	})
+}
+
 func TestAJobThatOutgrowsItsWindowIsRefusedNothing(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, job := startRouted(t, 0, 3, placement.Windows), placement.Key{Job: "api"}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -17,6 +18,9 @@ import (
 
 // summaryGap spaces the fetches for one shard, whose keys may all be arriving just now.
 const summaryGap = pollTime / 4
+
+// noRoomPause is added to that after a summary has found no memory.
+const noRoomPause = 10 * time.Second
 
 // heldSummaries are one shard's.
 type heldSummaries struct {
@@ -64,9 +68,55 @@ func (w *Watcher) keepSummary(shard int, fetched *summary.Summary) {
 		return
 	}
 	holders := w.currentView().holdersOf(shard)
-	held.all = append(slices.DeleteFunc(held.all, func(s *summary.Summary) bool {
+	held.all = slices.DeleteFunc(held.all, func(s *summary.Summary) bool {
 		return !slices.ContainsFunc(holders, func(h Holder) bool { return h.summary == s })
-	}), fetched)
+	})
+	if with := append(slices.Clip(held.all), fetched); w.summaryMemory.charge(shard, with) {
+		held.all = with
+		return
+	}
+	w.summaryMemory.charge(shard, held.all)
+	held.fetchedAt = held.fetchedAt.Add(noRoomPause)
+}
+
+// summaryMemory accounts for the summaries that a node holds. The zero value has no limit.
+type summaryMemory struct {
+	share       *budget.Share
+	held, limit int64
+	byShard     map[int]int64
+}
+
+// ChargeSummaries gives summaries so many bytes of their own, and up to an eighth of a pool. Reads ask a shard whose summary finds no room.
+func (w *Watcher) ChargeSummaries(pool *budget.Pool, own int64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if pool != nil {
+		w.summaryMemory = summaryMemory{share: pool.Share(own), limit: own + pool.Size()/8, byShard: map[int]int64{}}
+	}
+}
+
+// charge reports whether there is room for all of a shard's summaries. If not, the earlier charge stays.
+func (m *summaryMemory) charge(shard int, all []*summary.Summary) bool {
+	if m.share == nil {
+		return true
+	}
+	more := -m.byShard[shard]
+	for _, s := range all {
+		more += s.Bytes()
+	}
+	if more <= 0 {
+		m.share.Release(-more)
+	} else if m.held+more > m.limit || !m.share.Reserve(more) {
+		return false
+	}
+	m.held += more
+	m.byShard[shard] += more
+	return true
+}
+
+func (m *summaryMemory) close() {
+	m.share.Release(m.held)
+	*m = summaryMemory{}
 }
 
 // summaryAt returns a summary of a shard's state at some pin, or nil.

@@ -1,11 +1,14 @@
 package feed
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/cluster/summary"
 )
 
@@ -26,5 +29,43 @@ func TestAPinHasOnlyASummaryThatCoversIt(t *testing.T) {
 		require.Empty(t, at(0, 14, afterDeletion), "the pin is from before the deletion")
 		require.Equal(t, []uint64{afterDeletion.Version}, at(1, 14, nil))
 		require.Empty(t, w.View().LowestPin(Demand{}).Summaries.Versions())
+	})
+}
+
+func TestSummariesAreChargedAndGiveWayWhenMemoryIsShort(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, _, _ := beforeASplit()
+		withJobs := func(jobs int) *summary.Summary {
+			var b summary.Builder
+			for job := range jobs {
+				b.Add(placement.Key{Job: fmt.Sprint("job-", job)}, summary.Span{MaxT: 1})
+			}
+			return b.Summary(0)
+		}
+		const own = 10_000
+		pool := budget.NewPool("query-0", 1<<20)
+		w.ChargeSummaries(pool, own)
+		keeps := func(s *summary.Summary) bool {
+			w.keepSummary(0, s)
+			return w.shards[0].summaries.get(s.Version) != nil
+		}
+
+		require.True(t, keeps(withJobs(10)))
+		require.Zero(t, pool.Used())
+		large := withJobs(500)
+		require.True(t, keeps(large))
+		require.Equal(t, large.Bytes()-own, pool.Used())
+
+		require.False(t, keeps(withJobs(1000)), "it would take over an eighth of the pool")
+		require.Zero(t, pool.Used(), "no replica names the last one")
+
+		queries := pool.Open()
+		for queries.Reserve(1<<10) == nil {
+		}
+		for pool.Open().Reserve(1<<10) == nil {
+		}
+		require.False(t, keeps(large), "the pool is full")
+		queries.Close()
+		require.True(t, keeps(large))
 	})
 }

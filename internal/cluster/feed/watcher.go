@@ -78,6 +78,8 @@ type Watcher struct {
 	retention heardRetention
 	receipts  receipts
 
+	summaryMemory summaryMemory
+
 	// See idle.go.
 	usedAt         time.Time         // of the last read or write
 	takesForwarded bool              // it has been offered a report since
@@ -171,6 +173,7 @@ func (w *Watcher) Close() {
 	w.polls.Wait()
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	w.summaryMemory.close()
 	_ = w.receipts.close() // They are in memory, so an error loses none.
 }
 

@@ -50,9 +50,6 @@ func (d *Directory) Versions() (versions []uint64) {
 	return versions
 }
 
-// finderBytes holds the selectors of about 2,400 jobs on 1,200 shards.
-const finderBytes = 16 << 20
-
 // A Finder remembers which shards each selector has matched, and looks again only at the summaries that
 // have changed since. It is safe for concurrent use.
 type Finder struct {
@@ -71,8 +68,8 @@ type hit struct {
 	Span
 }
 
-// NewFinder returns a Finder that remembers nothing.
-func NewFinder() *Finder { return &Finder{lru.New[string, *finding](finderBytes)} }
+// NewFinder returns a Finder that keeps up to so many bytes. A selector takes about 5 KiB on 1,200 shards.
+func NewFinder(bytes int64) *Finder { return &Finder{lru.New[string, *finding](bytes)} }
 
 // Shards returns those of a directory on which a read of [mint, maxt] can see a series that matches any of some selectors.
 func (f *Finder) Shards(d *Directory, tenants tenant.Scope, selectors [][]*labels.Matcher, mint, maxt int64) topology.ShardSet {
@@ -113,7 +110,7 @@ func (f *Finder) find(d *Directory, tenants tenant.Scope, matchers []*labels.Mat
 			found.hits = append(found.hits, hit{shard, span})
 		}
 	}
-	const findingBytes, hitBytes, serialBytes = 2000, 24, 4 // The first is far too many, so that a small cluster's nodes keep little.
+	const findingBytes, hitBytes, serialBytes = 256, 24, 4
 	f.found.Put(name, found, int64(findingBytes+len(name)+hitBytes*cap(found.hits)+serialBytes*len(found.serials)))
 	return found
 }

@@ -105,6 +105,17 @@ func (s *Summary) VersionAt(index uint64) uint64 {
 	return s.Version
 }
 
+// Bytes bounds the summary's memory. It counts each key as if no other shard had it.
+func (s *Summary) Bytes() int64 {
+	const summaryBytes, entryBytes, keyBytes = 64, 32, 160
+	bytes := summaryBytes + entryBytes*cap(s.entries)
+	for _, e := range s.entries {
+		k := e.Value()
+		bytes += keyBytes + len(k.Tenant) + len(k.Job) + len(k.Namespace)
+	}
+	return int64(bytes)
+}
+
 // Encode returns the reply to Method.
 func (s *Summary) Encode() []byte {
 	m := &summarypb.Summary{From: s.From}

@@ -24,7 +24,7 @@ func TestAFinderAgreesWithALookAtEveryKey(t *testing.T) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		pick := func(values ...string) string { return values[r.IntN(len(values))] }
 		const shards = 70
-		layout, finder := topology.FirstLayout(shards), NewFinder()
+		layout, finder := topology.FirstLayout(shards), NewFinder(16<<20)
 		builders, times, summaries := make([]Builder, shards), make([]map[placement.Key]int64, shards), make([]*Summary, shards)
 		var directories []*Directory
 		var truths [][]map[placement.Key]int64
@@ -91,7 +91,7 @@ func TestOnlyTheTenantThatFloodsASummaryGivesUpItsKeys(t *testing.T) {
 	for name, want := range map[string]int{"calm": 0, "long": 1, "flood": 1, "other": 0} {
 		scope, err := tenant.Parse(name, "")
 		require.NoError(t, err)
-		require.Equal(t, want, NewFinder().Shards(d, scope, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "b")}}, 0, 0).Len(), name)
+		require.Equal(t, want, NewFinder(16<<20).Shards(d, scope, [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", "b")}}, 0, 0).Len(), name)
 	}
 	for i := range 10_000 {
 		b.Add(placement.Key{Tenant: fmt.Sprint(i)}, always)
@@ -115,10 +115,10 @@ func BenchmarkShards(b *testing.B) {
 	for name, m := range map[string]*labels.Matcher{
 		"job": labels.MustNewMatcher(labels.MatchEqual, "job", "job-7"), "regex": labels.MustNewMatcher(labels.MatchRegexp, "job", "job-7.*"), "all": labels.MustNewMatcher(labels.MatchEqual, "a", "b"),
 	} {
-		selectors, finder := [][]*labels.Matcher{{m}}, NewFinder()
+		selectors, finder := [][]*labels.Matcher{{m}}, NewFinder(16<<20)
 		b.Run(name+"/first", func(b *testing.B) {
 			for b.Loop() {
-				NewFinder().Shards(d, tenant.Scope{}, selectors, 0, 1)
+				NewFinder(16<<20).Shards(d, tenant.Scope{}, selectors, 0, 1)
 			}
 		})
 		b.Run(name+"/again", func(b *testing.B) {

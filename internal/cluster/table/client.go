@@ -26,16 +26,19 @@ const (
 	patience = 8 * time.Second
 	// copyAfter is how long a node without a copy waits for the leader, and then for each other replica.
 	copyAfter = 500 * time.Millisecond
+	// firstCopyPatience is how long writes wait for a first copy. Series without a job need none.
+	firstCopyPatience = 4 * copyAfter
 	// settingsPeriod is how often a node looks for the settings while it has none.
 	settingsPeriod = 10 * time.Millisecond
 )
 
 // A Client keeps a query node's copy of the table. It is safe for concurrent use.
 type Client struct {
-	leaders  *leader.Client
-	settings func() settings.Settings
-	shown    atomic.Pointer[placement.Table] // copied, with learned
-	wake     chan struct{}                   // holds a token while next has callers
+	leaders   *leader.Client
+	settings  func() settings.Settings
+	shown     atomic.Pointer[placement.Table] // copied, with learned
+	wake      chan struct{}                   // holds a token while next has callers
+	firstCopy chan struct{}                   // is closed once shown has one
 
 	mu      sync.Mutex
 	memory  *budget.Share
@@ -58,7 +61,7 @@ func newRound() *round { return &round{needs: placement.Needs{}, done: make(chan
 // NewClient returns a client that follows the table until ctx ends. It makes no call while the settings say that no key has a row.
 func NewClient(ctx context.Context, leaders *leader.Client, pool *budget.Pool, inForce func() settings.Settings) *Client {
 	c := &Client{
-		leaders: leaders, settings: inForce, memory: pool.Share(0), wake: make(chan struct{}, 1),
+		leaders: leaders, settings: inForce, memory: pool.Share(0), wake: make(chan struct{}, 1), firstCopy: make(chan struct{}),
 		learned: map[placement.ID]*placement.Row{}, changed: make(chan struct{}), next: newRound(),
 	}
 	c.shown.Store(new(placement.Table))
@@ -77,8 +80,28 @@ func (c *Client) Table() *placement.Table {
 	return t
 }
 
-// Await returns once the node has heard the cluster's settings. Until then, Table knows no key.
+// Await returns once the node has heard the cluster's settings, and has had a moment to copy the table. Without that, Table knows
+// no key, and a node that has just started would search for every series of the requests that were waiting for it.
 func (c *Client) Await(ctx context.Context) error {
+	if err := c.awaitSettings(ctx); err != nil || c.Table() == placement.Plain || c.hasCopy() {
+		return err
+	}
+	c.hurry() // Rows may have begun just now.
+	select {
+	case <-c.firstCopy:
+	case <-time.After(firstCopyPatience):
+	case <-ctx.Done():
+	}
+	return nil
+}
+
+func (c *Client) hasCopy() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.copied != nil
+}
+
+func (c *Client) awaitSettings(ctx context.Context) error {
 	for c.shown.Load().Position() == 0 && c.settings().Version == 0 {
 		if !sleep.For(ctx, settingsPeriod) {
 			return failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
@@ -89,7 +112,7 @@ func (c *Client) Await(ctx context.Context) error {
 
 // Ask returns once Table has the deciding shard's answer to each need. Without needs, it returns once Table has all earlier decisions.
 func (c *Client) Ask(ctx context.Context, needs []placement.Need) error {
-	if err := c.Await(ctx); err != nil {
+	if err := c.awaitSettings(ctx); err != nil {
 		return err
 	}
 	var r *round
@@ -170,6 +193,9 @@ func (c *Client) take(t *placement.Table, fromLeader bool) {
 		own, _ := t.Row(id)
 		return t.Epoch != c.shown.Load().Epoch || own.Generations() >= row.Generations()
 	})
+	if c.copied == nil {
+		defer close(c.firstCopy)
+	}
 	c.copied = t
 	if len(c.learned) > 0 {
 		t = t.With(slices.Collect(maps.Values(c.learned)), t.Terms)
@@ -180,7 +206,7 @@ func (c *Client) take(t *placement.Table, fromLeader bool) {
 func (c *Client) follow(ctx context.Context) {
 	ticks := time.NewTicker(followPeriod)
 	defer ticks.Stop()
-	if c.Await(ctx) == nil {
+	if c.awaitSettings(ctx) == nil {
 		c.hurry()
 	}
 	for {

@@ -27,7 +27,7 @@ const hintsShare = 64
 
 // Rows is a node's copy of the deciding shard's table: see table.Client.
 type Rows interface {
-	// Await returns once the node knows the cluster's settings.
+	// Await returns once the node knows the cluster's settings, and as a rule the table.
 	Await(context.Context) error
 	Table() *placement.Table
 	// Ask opens keys and widens windows. The Table then has the answers.

@@ -29,10 +29,11 @@ import (
 
 // Config is what New needs.
 type Config struct {
-	Scatterer *scatter.Scatterer
-	Queue     *admit.Queue
-	View      func() *feed.View                                   // the newest
-	Summaries func(*topology.Layout, []uint64) *summary.Directory // as feed.Watcher.Summaries
+	Scatterer   *scatter.Scatterer
+	Queue       *admit.Queue
+	View        func() *feed.View                                   // the newest
+	Summaries   func(*topology.Layout, []uint64) *summary.Directory // as feed.Watcher.Summaries
+	FinderBytes int64                                               // for remembering which summaries each selector matches
 	// AwaitLayout returns once a read that has met a split is worth another try, or else why it is not.
 	AwaitLayout func(context.Context, feed.Demand) error
 }
@@ -64,7 +65,7 @@ const sizesKept = 10_000
 
 // New returns a Dispatcher.
 func New(config Config) *Dispatcher {
-	return &Dispatcher{config, summary.NewFinder(), lru.New[uint64, knownSize](sizesKept)}
+	return &Dispatcher{config, summary.NewFinder(config.FinderBytes), lru.New[uint64, knownSize](sizesKept)}
 }
 
 // classOf returns the most urgent class for a fragment of some size.

@@ -95,7 +95,7 @@ func New(t testing.TB, shards int, seed uint64) *Cluster {
 	c := &Cluster{
 		Options: plan.Options{Features: plan.AllFeatures}, Rand: rand.New(rand.NewPCG(seed, 0)), Seal: math.MinInt64, Summarized: seed%4 != 3,
 		t: t, dir: t.TempDir(), cache: cache.New(1<<34, time.Hour, nil), onTime: map[apart]bool{},
-		keys: make([]summary.Builder, shards), summaries: make([]*summary.Summary, shards), dispatcher: dispatch.New(dispatch.Config{}),
+		keys: make([]summary.Builder, shards), summaries: make([]*summary.Summary, shards), dispatcher: dispatch.New(dispatch.Config{FinderBytes: 1 << 20}),
 		stamp: 1 << 50, // long after every sample
 	}
 	selections := scan.NewSelections(1 << 30)

@@ -22,7 +22,7 @@ import (
 func (l *leader) isAsked(job string, at int64) bool {
 	d := summary.NewDirectory(topology.FirstLayout(1), []*summary.Summary{l.summarizer.shown.Load()}, nil)
 	selectors := [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "job", job)}}
-	return d == nil || summary.NewFinder().Shards(d, tenant.Scope{}, selectors, at, at).Len() == 1
+	return d == nil || summary.NewFinder(16<<20).Shards(d, tenant.Scope{}, selectors, at, at).Len() == 1
 }
 
 func ofJob(job string, i int, t int64) write.Record {
