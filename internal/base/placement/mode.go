@@ -10,10 +10,7 @@ const (
 )
 
 // DefaultMode is that of a cluster whose operator has chosen none.
-//
-// Auto has a query for one job ask two triples of stores instead of all. It is not the default until the whole fault
-// suite has passed with Windows, and query nodes have been restarted under the full load at full size: see journal 890.
-const DefaultMode = Hash
+const DefaultMode = Auto
 
 // ModeNames has the name of each Mode.
 var ModeNames = []string{Hash: "hash", Windows: "windows", Auto: "auto"}
