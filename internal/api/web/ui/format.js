@@ -27,10 +27,23 @@ export function bytes(n) {
   return `${digits(n / 1024 ** power, 3)} ${["B", "KiB", "MiB", "GiB", "TiB"][power]}`;
 }
 
-const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 5 });
+/** @param {number} v @param {number} most digits */
+export function short(v, most = 5) {
+  if (!Number.isFinite(v)) return String(v).replace("Infinity", "∞");
+  if (v !== 0 && (Math.abs(v) < 1e-4 || Math.abs(v) >= 1e15)) return Number(v.toPrecision(most)).toExponential();
+  const power = Math.max(0, Math.floor(Math.log10(Math.abs(v)) / 3));
+  return digits(v / 1000 ** power, most) + ["", "k", "M", "G", "T", "P"][power];
+}
 
-/** @param {number} v */
-export const short = (v) => (v !== 0 && (Math.abs(v) < 1e-4 || Math.abs(v) >= 1e15) ? v.toExponential(2) : compact.format(v));
+/**
+ * Gives an axis's evenly spaced values as many digits as their spacing needs.
+ * @param {number[]} ticks
+ */
+export function tickTexts(ticks) {
+  const magnitude = (/** @type {number} */ v) => Math.floor(Math.log10(Math.abs(v)));
+  const most = magnitude(Math.max(...ticks.map(Math.abs))) - magnitude(ticks[1] - ticks[0]) + 2;
+  return ticks.map((v) => short(v, Math.min(Math.max(most || 0, 3), 17)));
+}
 
 /** @param {Labels} labels */
 export const labelPairs = (labels) => Object.entries(labels).map(([label, value]) => `${label}=${JSON.stringify(value)}`);
@@ -44,11 +57,16 @@ export const seriesName = ({ __name__: name = "", ...labels }) => (name && !Obje
 /** @param {number} t */
 export const timeText = (t) => new Date(t * 1000).toISOString().slice(0, 19).replace("T", " ");
 
-/** @param {string} text */
+/**
+ * Returns undefined for "now".
+ * @param {string} text
+ */
 export function parseTime(text) {
-  const iso = text.trim().replace(" ", "T");
-  const ms = Date.parse(/(Z|T.*[+-]\d\d:\d\d)$/.test(iso) ? iso : `${iso}Z`);
-  if (Number.isNaN(ms)) throw new Error(`"${text}" is not a time in UTC such as ${timeText(Date.now() / 1000)}`);
+  if (/^\s*now\s*$/i.test(text)) return undefined;
+  const [, date, clock = "00:00", zone = "Z"] = text.trim().match(/^(\d{4}-\d\d-\d\d)(?:[ T](\d\d:\d\d(?::\d\d(?:\.\d+)?)?))?(Z|[+-]\d\d:\d\d)?$/) ?? [];
+  const ms = Date.parse(`${date}T${clock}${zone}`);
+  // Date takes 31 February for a day in March.
+  if (!date || Number.isNaN(ms) || !new Date(date).toISOString().startsWith(date)) throw new Error(`"${text}" is not a time in UTC such as ${timeText(Date.now() / 1000)}`);
   return ms / 1000;
 }
 

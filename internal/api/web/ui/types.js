@@ -3,7 +3,7 @@
 /** @typedef {Record<string, string>} Labels */
 /** @template T @typedef {{data: T, warnings?: string[], infos?: string[]}} Reply */
 
-/** @typedef {[number, string | {count: string, sum: string}]} Point */
+/** @typedef {[number, string | {count: string, sum: string, buckets?: [number, string, string, string][]}]} Point */
 /** @typedef {{metric?: Labels, value?: Point, histogram?: Point, values?: Point[], histograms?: Point[]}} Series */
 /** @typedef {{fragment: string, node?: string, joined?: boolean, fragments: number, seconds: number, steps: number, series: number, hedges: number, networkBytes: number}} Run */
 /** @typedef {{series: number, shards: number, fragments: number, networkBytes: number, cachedSteps: number, joinedSteps: number, hedges: number, stages?: Run[]}} Work */

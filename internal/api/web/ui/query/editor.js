@@ -55,7 +55,9 @@ export function newEditor(parent, run) {
       /** @type {import("@codemirror/lint").Diagnostic[]} */
       const marks = [];
       if (line <= doc.lines) {
-        const from = Math.max(0, Math.min(doc.line(line).from + (column - 1), doc.length - 1));
+        const { from: start, text } = doc.line(line);
+        const before = new TextDecoder().decode(new TextEncoder().encode(text).subarray(0, Math.max(0, column - 1))); // The column counts bytes.
+        const from = Math.max(0, Math.min(start + before.length, doc.length - 1));
         marks.push({ from, to: view.state.wordAt(from)?.to ?? Math.min(from + 1, doc.length), severity: "error", message });
       }
       view.dispatch(setDiagnostics(view.state, marks));

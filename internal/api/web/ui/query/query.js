@@ -73,6 +73,7 @@ async function run() {
   clearMessages();
   if (answered !== location.search) revealAnswer(false);
   document.body.classList.toggle("busy", editor.get().trim() !== "");
+  const ticker = showProgress(signal);
   try {
     if (editor.get().trim()) await ask(times(), signal);
     else await suggest(signal);
@@ -83,8 +84,34 @@ async function run() {
     $("error").hidden = false;
     editor.blame(messageOf(error));
   }
+  ticker.abort();
   document.body.classList.remove("busy");
 }
+
+/**
+ * Counts a slow query's seconds, until it or the result is aborted.
+ * @param {AbortSignal} signal
+ */
+function showProgress(signal) {
+  const began = Date.now(), ticker = new AbortController();
+  const timer = setInterval(() => {
+    $("elapsed").textContent = `Running for ${Math.round((Date.now() - began) / 1000)} s.`;
+    $("running").hidden = false;
+  }, 1000);
+  ticker.signal.onabort = () => {
+    clearInterval(timer);
+    $("running").hidden = true;
+  };
+  signal.addEventListener("abort", () => ticker.abort());
+  return ticker;
+}
+
+$("stop").onclick = () => {
+  running?.abort();
+  revealAnswer(false);
+  document.body.classList.remove("busy");
+  $("notes").append(el("p.note", "Stopped. Steps that are being computed for the cache may go on: `fanout queries` lists them."));
+};
 
 /**
  * An empty page offers a query that this cluster has data for.
@@ -132,10 +159,17 @@ function show(when, { data, warnings = [], infos = [] }, plan) {
   answered = location.search;
   revealAnswer(true);
   $("notes").append(...warnings.map((text) => el("p.note.warning", text)), ...infos.map((text) => el("p.note", text)));
+  if (param("g1.expr")) $("notes").append(el("p.note", "This link has several queries, and only the first is shown. ", link(restAddress(), "Show the next"), "."));
   if ("step" in when) drawGraph($("result"), /** @type {Series[]} */ (data.result), when, zoom);
   else drawTable($("result"), data);
   drawCost(data.stats);
   drawPlan($("plan"), plan, data.stats);
+}
+
+/** Returns the address of a link's queries after its first. */
+function restAddress() {
+  const later = [...new URLSearchParams(location.search)].filter(([name]) => /^g[1-9]/.test(name));
+  return address(path(), Object.fromEntries(later.map(([name, value]) => [name.replace(/\d+/, (n) => String(Number(n) - 1)), value])));
 }
 
 /** @param {number} start @param {number} end */

@@ -3,7 +3,7 @@
 import uPlot from "uplot";
 import "uplot/dist/uPlot.min.css";
 import { el } from "../dom.js";
-import { count, seriesName, short, timeText } from "../format.js";
+import { count, seriesName, tickTexts, timeText } from "../format.js";
 
 // A browser grinds to a halt long before the server does.
 const mostLines = 200;
@@ -27,13 +27,22 @@ function clear(parent, series, most) {
 /** @param {Point[1]} v */
 const valueText = (v) => (typeof v === "string" ? v : `histogram: count ${v.count}, sum ${v.sum}`);
 
+/** @param {Point[1]} v */
+function valueWithBuckets(v) {
+  const buckets = typeof v === "string" ? [] : (v.buckets ?? []);
+  return [valueText(v), ...buckets.map(([closed, from, to, n]) => `${"([(["[closed]}${from}, ${to}${"]))]"[closed]}: ${n}`)].join("\n");
+}
+
+/** @param {Point[1]} v */
+const drawnNumber = (v) => Number(typeof v === "string" ? v : v.count);
+
 /** @param {HTMLElement} parent @param {Answer} answer */
 export function drawTable(parent, { resultType, result }) {
   const series = /** @type {Series[]} */ (resultType === "vector" || resultType === "matrix" ? result : [{ value: result }]);
   const rows = clear(parent, series, mostRows).map(({ metric, value, histogram, values = [], histograms = [] }) => {
     const points = [...values, ...histograms].sort(([a], [b]) => a - b).map(([t, v]) => `${valueText(v)} @ ${t}`);
     const only = value ?? histogram;
-    return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", only ? valueText(only[1]) : points.join("\n")));
+    return el("tr", el("td", metric ? seriesName(metric) : resultType), el("td", only ? valueWithBuckets(only[1]) : points.join("\n")));
   });
   if (rows.length) parent.append(el("div.scroll", el("table", ...rows)));
 }
@@ -53,7 +62,7 @@ const colour = (i) => `oklch(${[0.62, 0.72, 0.55][i % 3]} 0.15 ${(270 + i * 137.
 function column({ values = [], histograms = [] }, { start, step }, steps) {
   const line = new Array(steps).fill(null);
   for (const [t, v] of [...values, ...histograms]) {
-    const number = Number(typeof v === "string" ? v : v.count);
+    const number = drawnNumber(v);
     if (Number.isFinite(number)) line[Math.round((t - start) / step)] = number;
   }
   return line;
@@ -84,7 +93,7 @@ export function drawGraph(parent, matrix, range, zoom) {
     focus: { alpha: 0.25 },
     cursor: { y: false, focus: { prox: 30 }, points: { one: true }, drag: { setScale: false } },
     series: [{}, ...series.map((_, i) => ({ stroke: colour(i), width: 1.4, points: { show: false, size: 3, fill: colour(i), filter: lonePoints } }))],
-    axes: [{ ...axis, size: 28, space: 90, values: timeTicks }, { ...axis, size: 56, values: (_, ticks) => ticks.map(short) }],
+    axes: [{ ...axis, size: 28, space: 90, values: timeTicks }, { ...axis, size: axisWidth, values: (_, ticks) => tickTexts(ticks) }],
     hooks: {
       setSeries: [(_, i) => (focused = i)],
       setCursor: [(u) => moveTip(u, tip, focused, names)],
@@ -92,7 +101,7 @@ export function drawGraph(parent, matrix, range, zoom) {
     },
   }, [times, ...series.map((s) => column(s, range, times.length))], parent);
   plot.over.append(tip);
-  const undrawn = series.flatMap(({ values = [] }) => values).filter(([, v]) => !Number.isFinite(Number(v))).length;
+  const undrawn = series.flatMap(({ values = [], histograms = [] }) => [...values, ...histograms]).filter(([, v]) => !Number.isFinite(drawnNumber(v))).length;
   if (undrawn) parent.append(el("p.aside", `Values that are NaN or infinite, and are not drawn: ${count(undrawn)}.`));
   parent.append(legend(plot, names));
 
@@ -111,6 +120,9 @@ function lonePoints(plot, i) {
   const line = plot.data[i];
   return [...line.keys()].filter((j) => line[j] != null && line[j - 1] == null && line[j + 1] == null);
 }
+
+/** @param {uPlot} _plot @param {string[] | null} texts */
+const axisWidth = (_plot, texts) => Math.max(56, ...(texts ?? []).map((text) => 12 + 7.5 * text.length));
 
 /** @type {uPlot.Axis.DynamicValues} */
 const timeTicks = (_plot, ticks, _axis, _space, gap) =>
@@ -133,14 +145,22 @@ function moveTip(plot, tip, i, names) {
   tip.style.translate = `calc(${left}px ${left > plot.over.clientWidth / 2 ? "- 100% - " : "+ "}14px) ${top}px`;
 }
 
+/** The name of the series that is shown alone, in any graph that has it. @type {string | undefined} */
+let alone;
+
 /**
  * A click shows one series alone, and another click shows all again.
  * @param {uPlot} plot
  * @param {string[]} names
  */
 function legend(plot, names) {
-  /** @type {number | null} */
-  let alone = null;
+  if (alone !== undefined && !names.includes(alone)) alone = undefined;
+  const showChosen = () =>
+    entries.forEach((entry, i) => {
+      const show = alone === undefined || alone === names[i];
+      entry.classList.toggle("off", !show);
+      plot.setSeries(i + 1, { show });
+    });
   const entries = names.map((name, i) => {
     const swatch = el("i");
     swatch.style.background = colour(i);
@@ -148,14 +168,11 @@ function legend(plot, names) {
     entry.onmouseenter = () => plot.setSeries(i + 1, { focus: true });
     entry.onmouseleave = () => plot.setSeries(null, { focus: true });
     entry.onclick = () => {
-      alone = alone === i ? null : i;
-      entries.forEach((other, j) => {
-        const show = alone === null || alone === j;
-        other.classList.toggle("off", !show);
-        plot.setSeries(j + 1, { show });
-      });
+      alone = alone === name ? undefined : name;
+      showChosen();
     };
     return entry;
   });
+  if (alone !== undefined) showChosen();
   return el("div.legend", ...entries);
 }

@@ -27,7 +27,7 @@ export const alerts = {
         cell: ({ labels: { alertname, ...others } }) => [link(address("rules", { rule: alertname }), breakable(alertname)), chips(others)],
       },
       { head: "annotations", kind: "wide", cell: (a) => annotationList(a.annotations) },
-      numberColumn("value", (a) => Number(a.value.replace("Inf", "Infinity")), short),
+      numberColumn("value", (a) => Number(a.value.replace("Inf", "Infinity")), (v) => short(v)),
       { head: "began", kind: "number", key: (a) => Date.parse(a.activeAt), cell: (a) => ago(a.activeAt) },
     ], "No alert is firing or pending.")];
   },

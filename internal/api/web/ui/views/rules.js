@@ -11,13 +11,16 @@ import { paged, table } from "../lists/table.js";
 
 /** @typedef {{rule: Rule, group: Group, tenant?: string}} Row */
 
-const states = ["failing", "firing", "pending", "unknown", "inactive", "recording"]; // the most urgent first
+const states = ["failing", "waiting", "firing", "pending", "unknown", "inactive", "recording"]; // the most urgent first
+
+/** The API has only these words for it. @param {{lastError?: string}} rule */
+const waitsForSenders = (rule) => rule.lastError?.startsWith("the rule waits for the samples");
 const urgent = states.slice(0, 3);
 const filters = { file: "file[]", group: "rule_group[]", rule: "rule_name[]" }; // the API's name for each parameter
 const noRules = "There are no rules. Start the query nodes with --rule-files, or load groups by the API.";
 
 /** @param {Rule} rule */
-const stateOf = (rule) => (rule.lastError ? "failing" : (rule.state ?? "recording"));
+const stateOf = (rule) => (rule.lastError ? (waitsForSenders(rule) ? "waiting" : "failing") : (rule.state ?? "recording"));
 
 /** @param {Row} row */
 const urgency = ({ rule }) => states.indexOf(stateOf(rule));
@@ -75,7 +78,7 @@ export const rules = {
 const expression = ({ rule, tenant }) => link(queryAddress(rule.query, { tenant }), code(rule.query));
 
 /** @param {Row} row */
-const failure = ({ rule }) => rule.lastError && el("p.note.bad", rule.lastError);
+const failure = ({ rule }) => rule.lastError && el(waitsForSenders(rule) ? "p.note.warning" : "p.note.bad", rule.lastError);
 
 /** @param {Row} row */
 function inFull(row) {
