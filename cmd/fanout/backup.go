@@ -54,7 +54,7 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().SetValue(parsed(&id.data, typed.Path))
 	cmd.Flag("name", "Restore only this store of --topology.").StringVar(&id.name)
 	cmd.Flag("topology", "The cluster's topology, with the backup's shards. It may have split them since.").PlaceHolder("FILE").SetValue(optional(&id.topology, typed.Path))
-	return func(ctx context.Context) error {
+	return onlyIf(cmd, &id.data, func(ctx context.Context) error {
 		if (id.name == "") != (id.topology == "") {
 			return errors.New("give both --name and --topology, or neither")
 		}
@@ -76,7 +76,7 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		fmt.Printf("%s is restored. %s\n", id.data, describe(c))
 		return nil
-	}
+	})
 }
 
 func restoreStore(ctx context.Context, c *backup.Catalogue, from place.Place, id identityFlags) error {

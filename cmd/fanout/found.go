@@ -144,15 +144,7 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var id identityFlags
 	id.add(cmd)
 	cmd.Flag("topology", "The new cluster's topology.").PlaceHolder("FILE").Required().SetValue(parsed(&id.topology, typed.Path))
-	var marker string
-	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty.").
-		PlaceHolder("FILE").SetValue(parsed(&marker, typed.Path))
-	return func(ctx context.Context) error {
-		if marker != "" {
-			if due, err := initIsDue(marker, id.data); err != nil || !due {
-				return err
-			}
-		}
+	return onlyIf(cmd, &id.data, func(ctx context.Context) error {
 		t, _, err := id.load(topology.Store)
 		if err != nil {
 			return err
@@ -170,20 +162,29 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		fmt.Printf("%s is ready for %s of cluster %s. Never run init for it again: a replaced disk starts empty, and fills from its peers.\n", id.data, id.name, t.Cluster)
 		return nil
-	}
+	})
 }
 
-func initIsDue(marker, data string) (bool, error) {
-	if _, err := os.Stat(marker); errors.Is(err, os.ErrNotExist) {
-		return false, nil
-	} else if err != nil {
-		return false, err
+// onlyIf adds the flag of that name to a command that fills a data folder.
+func onlyIf(cmd *kingpin.CmdClause, data *string, fill func(context.Context) error) func(context.Context) error {
+	var marker string
+	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty.").
+		PlaceHolder("FILE").SetValue(parsed(&marker, typed.Path))
+	return func(ctx context.Context) error {
+		if marker == "" {
+			return fill(ctx)
+		}
+		if _, err := os.Stat(marker); errors.Is(err, os.ErrNotExist) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		entries, err := os.ReadDir(*data)
+		if len(entries) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		return fill(ctx)
 	}
-	entries, err := os.ReadDir(data)
-	if errors.Is(err, os.ErrNotExist) {
-		return true, nil
-	}
-	return len(entries) == 0, err
 }
 
 // placementHeader is where a node's health probe gives its topology's Placement. The probe is open to anyone, and that names no store.

@@ -29,10 +29,7 @@ func podTopology(release string, stores, queries int) (*topology.Topology, error
 	pods, ordinals := map[string]string{}, map[string]int{}
 	for i := range t.Nodes {
 		n := &t.Nodes[i]
-		set := fmt.Sprintf("%s-%s", release, n.Role)
-		if n.Role == topology.Store {
-			set += "-" + n.Zone
-		}
+		set := fmt.Sprintf("%s-%s-%s", release, n.Role, n.Zone)
 		pod := fmt.Sprintf("%s-%d", set, ordinals[set])
 		ordinals[set]++
 		pods[n.Name] = pod

@@ -62,6 +62,10 @@ func render(t *testing.T, topology string, values ...string) (all manifests) {
 			return all
 		}
 		require.NoError(t, err)
+		if strings.Contains(string(text), "kind: ServiceMonitor") { // Its type is not Kubernetes's own.
+			require.NoError(t, yaml.UnmarshalStrict(text, new(map[string]any)))
+			continue
+		}
 		object, _, err := decoder.Decode(text, nil, nil)
 		require.NoError(t, err, "%s", text)
 		require.Empty(t, validation.IsDNS1035Label(object.(meta.Object).GetName()))
@@ -95,7 +99,7 @@ func TestTheChartIsValidWithEveryValueSet(t *testing.T) {
 	t.Parallel()
 	all := render(t, topologyFile(t, "--kubernetes", helmRelease, "--stores", "4"), "--values", "testdata/values.yaml")
 	pods := podsOf(all)
-	stores, queries := []string{"store-a-0", "store-a-1", "store-b-0", "store-c-0"}, []string{"query-0", "query-1"}
+	stores, queries := []string{"store-a-0", "store-a-1", "store-b-0", "store-c-0"}, []string{"query-a-0", "query-b-0"}
 
 	for zone, place := range map[string]string{"a": "east", "b": "north", "c": "west"} {
 		set := every[*apps.StatefulSet](all)["metrics-store-"+zone]
@@ -106,7 +110,8 @@ func TestTheChartIsValidWithEveryValueSet(t *testing.T) {
 		require.Equal(t, "data", set.Spec.VolumeClaimTemplates[0].Name, "every node keeps its folder")
 	}
 	budgets, services := every[*policy.PodDisruptionBudget](all), every[*core.Service](all)
-	require.Equal(t, stores, selected(t, budgets["metrics-store"].Spec.Selector, pods))
+	require.Equal(t, stores, selected(t, budgets["metrics-store-a-0"].Spec.Selector, pods), "they all share shards")
+	require.Equal(t, 3, budgets["metrics-store-a-0"].Spec.MinAvailable.IntValue())
 	require.Equal(t, queries, selected(t, budgets["metrics-query"].Spec.Selector, pods))
 
 	rollout := every[*batch.Job](all)["metrics-rollout"].Spec.Template
@@ -127,14 +132,48 @@ func TestTheChartIsValidWithEveryValueSet(t *testing.T) {
 		}
 	}
 	require.Subset(t, expand(pods[0], pods[0].Spec.Containers[0].Args...), []string{
-		"--name=metrics-query-0", "--alertmanager-url=http://am:9093", `--web.cors.origin=^(a: "b" #$(NAME))$`,
+		"--name=metrics-query-a-0", "--alertmanager-url=http://am:9093", `--web.cors.origin=^(a: "b" #$(NAME))$`,
 	})
+}
+
+func TestQueryNodesRunInTheirZonesAndAZoneMayBeEvicted(t *testing.T) {
+	t.Parallel()
+	topology := topologyFile(t, "--kubernetes", helmRelease, "--stores", "12", "--queries", "6")
+	all := render(t, topology, "--set", "credentialsSecrets.b=of-b")
+	pods := podsOf(all)
+	for _, pod := range pods {
+		zone := strings.Split(pod.Name, "-")[2]
+		require.Equal(t, map[string]string{"a": "east", "b": "north", "c": "west"}[zone], pod.Spec.NodeSelector["topology.kubernetes.io/zone"], pod.Name)
+		require.Equal(t, zone == "b", slices.ContainsFunc(pod.Spec.Volumes, func(v core.Volume) bool { return v.Secret != nil && v.Secret.SecretName == "of-b" }), pod.Name)
+	}
+	budgets := every[*policy.PodDisruptionBudget](all)
+	require.Len(t, budgets, 5)
+	require.Equal(t, 2, budgets["metrics-query"].Spec.MaxUnavailable.IntValue())
+	for _, i := range []string{"0", "1", "2", "3"} {
+		budget := budgets["metrics-store-a-"+i].Spec
+		require.Equal(t, []string{"store-a-" + i, "store-b-" + i, "store-c-" + i}, selected(t, budget.Selector, pods))
+		require.Equal(t, 2, budget.MinAvailable.IntValue())
+	}
+
+	harness.MustRun(t, harness.Program("fanout-quick"), "rebalance", "--topology", topology, "--retire", "metrics-store-a-3")
+	require.Len(t, every[*policy.PodDisruptionBudget](render(t, topology)), 2, "a store that hands over may share a shard with any")
+}
+
+// 0.3.0 gave query nodes no zone in their names.
+func TestQueryNodesWithoutAZoneInTheirNamesShareASet(t *testing.T) {
+	t.Parallel()
+	text, err := os.ReadFile(topologyFile(t, "--kubernetes", helmRelease))
+	require.NoError(t, err)
+	set := every[*apps.StatefulSet](render(t, file(t, strings.NewReplacer("query-a-0", "query-0", "query-b-0", "query-1").Replace(string(text)))))["metrics-query"]
+	require.EqualValues(t, 2, *set.Spec.Replicas)
+	require.Empty(t, set.Spec.Template.Spec.NodeSelector)
+	require.Len(t, set.Spec.Template.Spec.TopologySpreadConstraints, 1)
 }
 
 func TestTheChartPutsRuleFilesIntoTheirTenantsFolders(t *testing.T) {
 	t.Parallel()
 	all := render(t, topologyFile(t, "--kubernetes", helmRelease), "--set", "query.extraArgs={--tenants},rules.tenants.a.files.api=first,rules.tenants.Team_B.files.api=second")
-	pod := every[*apps.StatefulSet](all)["metrics-query"].Spec.Template.Spec
+	pod := every[*apps.StatefulSet](all)["metrics-query-a"].Spec.Template.Spec
 	require.Contains(t, pod.Containers[0].Args, "--rule-files=/tenants/*/*.y*ml")
 	files := map[string]string{}
 	for _, mount := range pod.Containers[0].VolumeMounts {
@@ -162,7 +201,7 @@ func TestTheChartOpensTheSettingsOnlyToAdminsOrOnRequest(t *testing.T) {
 		"http.serverSecret=web,query.extraArgs={--admins,ann}":                            true,
 		"http.serverSecret=web,query.extraArgs={--admins=ann},query.enableSettings=false": false,
 	} {
-		args := every[*apps.StatefulSet](render(t, topology, "--set", values))["metrics-query"].Spec.Template.Spec.Containers[0].Args
+		args := every[*apps.StatefulSet](render(t, topology, "--set", values))["metrics-query-a"].Spec.Template.Spec.Containers[0].Args
 		require.Equal(t, open, slices.ContainsFunc(args, func(arg string) bool { return strings.Contains(arg, "enable-") }), values)
 	}
 }
@@ -219,6 +258,9 @@ func TestTheChartRefusesWhatCannotWork(t *testing.T) {
 		"set rollout.wait":              helm(t, good, "--set", "rollout.wait=null"),
 		"set zones.c":                   helm(t, good, "--set", "zones.c="),
 		"the same value":                helm(t, good, "--set", "zones.c=east"),
+		"set restore.backup":            helm(t, good, "--set", "restore.from=s3://b"),
+		"set ingress.hosts":             helm(t, good, "--set", "ingress.enabled=true"),
+		"the chart's own":               helm(t, good, "--set", "store.podLabels.fanout/set=x"),
 		"alertManager":                  helm(t, good, "--set", "alertManager.urls={http://am}"),
 	} {
 		output, err := harness.Run(t, argv...)

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,7 +37,7 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	}
 	installed := render(t, topology, "--set-file", rules)
 	require.Empty(t, k.rollOut(installed), "the end of founding restarts nothing")
-	client := harness.NewClient(t, "http://"+k.addresses["metrics-query-0"]+":9090")
+	client := harness.NewClient(t, "http://"+k.addresses["metrics-query-a-0"]+":9090")
 	client.Write(harness.Sample(time.Now(), 21, "x")).OK()
 	requireRecorded := func() {
 		harness.Eventually(t, func() error {
@@ -48,11 +49,11 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	}
 	requireRecorded()
 	require.Equal(t, http.StatusForbidden, client.Do(http.MethodPatch, "/api/v1/settings?retention=2h", nil).Code)
-	inPod := []string{"settings", "--url", "http://" + k.addresses["metrics-query-0"] + ":9091", "--retention", "90d"}
+	inPod := []string{"settings", "--url", "http://" + k.addresses["metrics-query-a-0"] + ":9091", "--retention", "90d"}
 	require.Contains(t, harness.MustRun(t, k.image.command(nil, inPod)...), "90d")
 
 	upgraded := render(t, topology, "--set-file", rules, "--set", "image.tag=next")
-	require.Equal(t, []string{"metrics-store-a-0", "metrics-query-0", "metrics-query-1", "metrics-store-b-0", "metrics-store-c-0"}, k.rollOut(upgraded))
+	require.Equal(t, []string{"metrics-store-a-0", "metrics-query-a-0", "metrics-query-b-0", "metrics-store-b-0", "metrics-store-c-0"}, k.rollOut(upgraded))
 
 	lost := k.running["metrics-store-b-0"]
 	lost.process.Stop(0)
@@ -77,10 +78,40 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	harness.MustRun(t, harness.Program("fanout-quick"), "rebalance", "--topology", topology)
 	require.Empty(t, k.rollOut(render(t, topology, "--set-file", rules, "--set", "image.tag=next")))
 	changeTo(upgraded, "cannot go back to 1")
-	k.running["metrics-query-0"].process.Stop(0)
-	k.running["metrics-query-1"].process.Stop(0)
+	k.running["metrics-query-a-0"].process.Stop(0)
+	k.running["metrics-query-b-0"].process.Stop(0)
 	changeTo(upgraded, "")
 	changeTo(fork, "would stop the stores [metrics-store-c-0]")
+}
+
+func TestTheChartBacksUpAndRestores(t *testing.T) {
+	t.Parallel()
+	topology := topologyFile(t, "--kubernetes", helmRelease, "--queries", "1")
+	k := &kubelet{T: t, image: unpackImage(t), dir: t.TempDir(), running: map[string]runningPod{}}
+	harness.MustRun(t, harness.Program("fanout-quick"), "certs", "--topology", topology, "--out", k.folder("certs"))
+	const volume = "extraVolumes: [{name: copies, persistentVolumeClaim: {claimName: copies}}], extraVolumeMounts: [{name: copies, mountPath: /client}]"
+	found := func(values ...string) harness.Client {
+		all := render(t, topology, append(values, "--values", file(t, fmt.Sprintf("{founding: true, store: {%s}, backup: {to: /client, %s}}", volume, volume)))...)
+		for _, pod := range k.apply(all) {
+			k.start(pod)
+		}
+		require.Empty(t, k.rollOut(all))
+		return harness.NewClient(t, "http://"+k.addresses["metrics-query-a-0"]+":9090")
+	}
+	now := time.Now()
+	found().Write(harness.Sample(now, 21, "x")).OK()
+	job := every[*batch.CronJob](render(t, topology, "--values", file(t, "backup: {to: /client, "+volume+"}")))["metrics-backup"].Spec.JobTemplate.Spec.Template
+	job.Name = "backup"
+	name := regexp.MustCompile(`Backup (\S+) is complete`).FindStringSubmatch(k.run(job, job.Spec.Containers[0]))[1]
+
+	for _, pod := range k.running {
+		pod.process.Stop(0)
+		require.NoError(t, os.RemoveAll(k.folder(pod.Name, "data")))
+	}
+	require.Contains(t, found("--set", "restore.from=/client,restore.backup="+name).Strong().Query("x", now).OK().Body, `"21"`)
+	restored := k.running["metrics-store-a-0"]
+	restored.process.Stop(0)
+	require.Empty(t, k.start(restored.PodTemplateSpec), "a store that restarts is not restored again")
 }
 
 // podsOf returns the pods of all StatefulSets, in the order of their names.
@@ -176,9 +207,11 @@ func (k *kubelet) volume(pod core.PodTemplateSpec, name string) string {
 		case v.Name != name:
 		case v.ConfigMap != nil:
 			return k.folder(v.ConfigMap.Name)
-		case v.Projected != nil:
+		case v.Projected != nil && len(v.Projected.Sources) > 0:
 			require.Len(k, v.Projected.Sources, 1)
 			return k.folder(v.Projected.Sources[0].ConfigMap.Name)
+		case v.PersistentVolumeClaim != nil:
+			return k.folder(v.PersistentVolumeClaim.ClaimName)
 		case v.Secret != nil:
 			require.Equal(k, "fanout-credentials", v.Secret.SecretName)
 			return k.folder("certs", "nodes")

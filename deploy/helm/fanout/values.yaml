@@ -17,6 +17,11 @@ image:
 
 # The Secret that holds the files of certs/nodes, from `fanout certs`.
 credentialsSecret: fanout-credentials
+# A Secret holds about 600 nodes' files. For more, name one for each of the topology's zones, as in {a: fanout-credentials-a}.
+credentialsSecrets: {}
+
+# That of the nodes and of backups, as for a cloud's role. It needs no rights in Kubernetes.
+serviceAccount: {create: false, name: "", annotations: {}}
 
 store:
   # A node takes half of the memory limit, and the page cache has the rest.
@@ -28,6 +33,13 @@ store:
   nodeSelector: {}
   tolerations: []
   podAnnotations: {}
+  podLabels: {}
+  priorityClassName: ""
+  affinity: {}
+  extraEnv: []
+  extraEnvFrom: []
+  extraVolumes: []
+  extraVolumeMounts: []
 
 query:
   resources:
@@ -38,6 +50,13 @@ query:
   nodeSelector: {}
   tolerations: []
   podAnnotations: {}
+  podLabels: {}
+  priorityClassName: ""
+  affinity: {}
+  extraEnv: []
+  extraEnvFrom: []
+  extraVolumes: []
+  extraVolumeMounts: []
   # Whether clients of the Service may change the settings, and so cut retention. If it is not set, they may only if extraArgs
   # has --admins, which needs passwords. `fanout settings` always works inside a pod: see docs/kubernetes.md.
   enableSettings: null
@@ -65,6 +84,30 @@ http:
   tls: false # whether web.yaml turns TLS on
   # A Secret with client.yaml, for --http.config.file. An upgrade asks for the cluster's status with it.
   clientSecret: ""
+
+service: {type: ClusterIP, annotations: {}}
+
+# Its controller must be among networkPolicy.clients. Without http.serverSecret, whoever reaches it can read and write everything.
+ingress: {enabled: false, className: "", annotations: {}, hosts: [], tls: []}
+
+# For prometheus-operator, whose Prometheus must be among networkPolicy.clients. endpoint takes interval, basicAuth, tlsConfig and so on.
+serviceMonitor: {enabled: false, labels: {}, endpoint: {}}
+
+# A CronJob that runs `fanout backup`.
+backup:
+  to: "" # s3://BUCKET/PREFIX, or a folder in one of extraVolumes. Without it there is no CronJob.
+  schedule: 0 2 * * *
+  keep: 7
+  extraEnv: []
+  extraEnvFrom: [] # as for the bucket's credentials
+  extraVolumes: []
+  extraVolumeMounts: []
+  resources:
+    requests: {cpu: 500m, memory: 1Gi}
+    limits: {memory: 1Gi}
+
+# While founding is true, a store with an empty disk begins from this backup, and not from nothing.
+restore: {from: "", backup: ""}
 
 networkPolicy:
   enabled: true

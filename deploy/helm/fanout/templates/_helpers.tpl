@@ -1,12 +1,12 @@
 {{/* Helm drops the default of a key that is given with no value. Each template begins with this, which makes such a key an empty one. */}}
 {{- define "fanout.fillEmptyKeys" -}}
-{{- range $key := list "zones" "rules" "alertmanager" "http" }}{{ $_ := set $.Values $key (get $.Values $key | default dict) }}{{ end }}
+{{- range $key := list "zones" "rules" "alertmanager" "http" "credentialsSecrets" "serviceAccount" "service" "serviceMonitor" "ingress" "backup" "restore" }}{{ $_ := set $.Values $key (get $.Values $key | default dict) }}{{ end }}
 {{- $_ := set .Values.http "tls" (.Values.http.tls | default false) }}
 {{- $_ := set .Values.rules "files" (.Values.rules.files | default dict) }}
 {{- range $name, $rules := .Values.rules.tenants }}{{ $_ := set $.Values.rules.tenants $name ($rules | default dict) }}{{ end }}
 {{- range $role := list .Values.store .Values.query }}
-  {{- range $key := list "nodeSelector" "podAnnotations" }}{{ $_ := set $role $key (get $role $key | default dict) }}{{ end }}
-  {{- range $key := list "extraArgs" "tolerations" }}{{ $_ := set $role $key (get $role $key | default list) }}{{ end }}
+  {{- range $key := list "nodeSelector" "podAnnotations" "podLabels" "affinity" }}{{ $_ := set $role $key (get $role $key | default dict) }}{{ end }}
+  {{- range $key := list "extraArgs" "tolerations" "extraEnv" "extraEnvFrom" "extraVolumes" "extraVolumeMounts" }}{{ $_ := set $role $key (get $role $key | default list) }}{{ end }}
 {{- end }}
 {{- end }}
 
@@ -22,7 +22,8 @@ app.kubernetes.io/instance: {{ .Release.Name | quote }}
 {{- end }}
 
 {{/*
-The StatefulSets that the topology calls for, by name: one of stores for each zone, and one of query nodes.
+The StatefulSets that the topology calls for, by name: one of stores and one of query nodes for each zone.
+Query nodes whose names have no zone share one, and may run in any.
 A node's name is its pod's, so the topology's names and addresses must be those that the pods will have.
 */}}
 {{- define "fanout.sets" -}}
@@ -32,8 +33,10 @@ A node's name is its pod's, so the topology's names and addresses must be those 
 {{- $sets := dict }}
 {{- $names := dict }}
 {{- range $topology.nodes }}
-  {{- $name := eq .role "store" | ternary (printf "%s-store-%s" $.Release.Name .zone) (printf "%s-query" $.Release.Name) }}
-  {{- $set := get $sets $name | default (dict "role" .role "zone" (eq .role "store" | ternary .zone "") "replicas" 0) }}
+  {{- $name := printf "%s-%s-%s" $.Release.Name .role .zone }}
+  {{- $inZone := or (eq .role "store") (hasPrefix (print $name "-") .name) }}
+  {{- $name = ternary $name (printf "%s-query" $.Release.Name) $inZone }}
+  {{- $set := get $sets $name | default (dict "role" .role "zone" (ternary .zone "" $inZone) "replicas" 0) }}
   {{- $_ := set $sets $name (set $set "replicas" (add1 $set.replicas)) }}
   {{- $_ := set $names .name . }}
 {{- end }}
@@ -65,6 +68,20 @@ imagePullSecrets:
   - name: {{ quote . }}
   {{- end }}
 {{- end }}
+{{- end }}
+
+{{/* The usual values of a pod that are not set by default. It takes the values of a role. */}}
+{{- define "fanout.scheduling" }}
+{{- with .priorityClassName }}
+priorityClassName: {{ quote . }}
+{{- end }}
+{{- with .affinity }}
+affinity: {{ toJson . }}
+{{- end }}
+{{- end }}
+
+{{- define "fanout.serviceAccountName" -}}
+{{ .Values.serviceAccount.name | default (.Values.serviceAccount.create | default false | ternary .Release.Name "") }}
 {{- end }}
 
 {{- define "fanout.containerSecurity" -}}

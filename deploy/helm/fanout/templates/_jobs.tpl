@@ -11,10 +11,14 @@ volumeMounts:
   {{- end }}
 args:
   - status
-  - --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
-  {{- if .Values.http.clientSecret }}
-  - --http.config.file=/client/client.yaml
-  {{- end }}
+  {{- include "fanout.clientArgs" . | nindent 2 }}
+{{- end }}
+
+{{- define "fanout.clientArgs" -}}
+- --url={{ .Values.http.tls | ternary "https" "http" }}://{{ .Release.Name }}:9090
+{{- if .Values.http.clientSecret }}
+- --http.config.file=/client/client.yaml
+{{- end }}
 {{- end }}
 
 {{- define "fanout.awaitWhole" -}}
@@ -30,6 +34,9 @@ spec:
   restartPolicy: Never
   enableServiceLinks: false
   {{- include "fanout.podSecurity" . | nindent 2 }}
+  {{- with .Values.query.priorityClassName }}
+  priorityClassName: {{ quote . }}
+  {{- end }}
   nodeSelector: {{ toJson .Values.query.nodeSelector }}
   tolerations: {{ toJson .Values.query.tolerations }}
   volumes:

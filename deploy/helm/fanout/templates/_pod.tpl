@@ -2,7 +2,8 @@
 
 {{/* A digest of all that a pod is made from. The rollout restarts the pods that have another. */}}
 {{- define "fanout.revision" -}}
-{{ print (include "fanout.pod" .) (get .root.Values .set.role).podAnnotations | sha256sum | trunc 16 }}
+{{- $own := get .root.Values .set.role -}}
+{{ print (include "fanout.pod" .) $own.podAnnotations $own.podLabels | sha256sum | trunc 16 }}
 {{- end }}
 
 {{- define "fanout.pod" -}}
@@ -13,18 +14,14 @@ automountServiceAccountToken: false
 enableServiceLinks: false
 terminationGracePeriodSeconds: 120
 {{ include "fanout.podSecurity" .root }}
+{{- with include "fanout.serviceAccountName" .root }}
+serviceAccountName: {{ quote . }}
+{{- end }}
+{{- include "fanout.scheduling" $own }}
 tolerations: {{ toJson $own.tolerations }}
-{{- if eq .set.role "store" }}
+{{- if .set.zone }}
 {{- $place := required (printf "set zones.%s to the %s of that zone's machines" .set.zone $values.zoneLabel) (get $values.zones .set.zone) }}
 nodeSelector: {{ merge (dict $values.zoneLabel (toString $place)) $own.nodeSelector | toJson }}
-initContainers:
-  - name: found
-    {{- include "fanout.container" . | nindent 4 }}
-    args: [init, --name=$(NAME), --topology=/etc/fanout/topology.yaml, --data=/data/node, --only-if=/etc/fanout/founding]
-    resources: {{ toJson $own.resources }}
-    volumeMounts:
-      - {name: data, mountPath: /data}
-      - {name: topology, mountPath: /etc/fanout}
 {{- else }}
 nodeSelector: {{ toJson $own.nodeSelector }}
 topologySpreadConstraints:
@@ -36,6 +33,31 @@ topologySpreadConstraints:
       matchLabels:
         {{- include "fanout.selector" .root | nindent 8 }}
         app.kubernetes.io/component: query
+{{- end }}
+{{- if eq .set.role "store" }}
+initContainers:
+  - name: found
+    {{- include "fanout.container" . | nindent 4 }}
+    args:
+      {{- with $values.restore.from }}
+      - restore
+      - {{ include "fanout.literal" (print "--from=" .) }}
+      - {{ include "fanout.literal" (print "--backup=" (required "set restore.backup, since all stores need the same" $values.restore.backup)) }}
+      - --dir=/data/node
+      {{- else }}
+      - init
+      - --data=/data/node
+      {{- end }}
+      - --name=$(NAME)
+      - --topology=/etc/fanout/topology.yaml
+      - --only-if=/etc/fanout/founding
+    resources: {{ toJson $own.resources }}
+    volumeMounts:
+      - {name: data, mountPath: /data}
+      - {name: topology, mountPath: /etc/fanout}
+      {{- range $own.extraVolumeMounts }}
+      - {{ toJson . }}
+      {{- end }}
 {{- end }}
 containers:
   - name: fanout
@@ -88,10 +110,16 @@ containers:
       - {name: {{ include "fanout.rulesMap" (list "tenant" $tenant) }}, mountPath: {{ print "/tenants/" $tenant | quote }}}
       {{- end }}
       {{- end }}
+      {{- range $own.extraVolumeMounts }}
+      - {{ toJson . }}
+      {{- end }}
 volumes:
+  {{- range $own.extraVolumes }}
+  - {{ toJson . }}
+  {{- end }}
   - {name: tmp, emptyDir: {}}
   - {name: topology, configMap: {name: {{ .root.Release.Name }}-topology}}
-  - {name: credentials, secret: {secretName: {{ quote $values.credentialsSecret }}, defaultMode: 0440}}
+  - {name: credentials, secret: {secretName: {{ get $values.credentialsSecrets .set.zone | default $values.credentialsSecret | quote }}, defaultMode: 0440}}
   {{- with $values.http.serverSecret }}
   - {name: web, secret: {secretName: {{ quote . }}, defaultMode: 0440}}
   {{- end }}
@@ -129,6 +157,12 @@ env:
   - {name: ALERTMANAGER_{{ $i }}, valueFrom: {secretKeyRef: {{ toJson $key }}}}
   {{- end }}
   {{- end }}
+  {{- range (get .root.Values .set.role).extraEnv }}
+  - {{ toJson . }}
+  {{- end }}
+{{- with (get .root.Values .set.role).extraEnvFrom }}
+envFrom: {{ toJson . }}
+{{- end }}
 {{- end }}
 
 {{/* This takes the chart's context. */}}

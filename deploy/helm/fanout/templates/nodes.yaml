@@ -26,6 +26,10 @@ spec:
         app.kubernetes.io/component: {{ $set.role }}
         fanout/set: {{ $name }}
         fanout/revision: {{ include "fanout.revision" $pod | quote }}
+        {{- range $key, $value := $own.podLabels }}
+        {{- if regexMatch "^(fanout/|app.kubernetes.io/(name|instance|component)$)" $key }}{{ fail (printf "podLabels cannot have %s, which is the chart's own" $key) }}{{ end }}
+        {{ quote $key }}: {{ toString $value | toJson }}
+        {{- end }}
       annotations: {{ toJson $own.podAnnotations }}
     spec:
       {{- include "fanout.pod" $pod | nindent 6 }}
@@ -39,16 +43,11 @@ spec:
         resources:
           requests: {storage: {{ quote $own.disk.size }}}
 {{- end }}
-{{- range list "store" "query" }}
+{{- if .Values.serviceAccount.create }}
 ---
-apiVersion: policy/v1
-kind: PodDisruptionBudget
+apiVersion: v1
+kind: ServiceAccount
 metadata:
-  name: {{ $.Release.Name }}-{{ . }}
-spec:
-  maxUnavailable: 1
-  selector:
-    matchLabels:
-      {{- include "fanout.selector" $ | nindent 6 }}
-      app.kubernetes.io/component: {{ . }}
+  name: {{ include "fanout.serviceAccountName" . | quote }}
+  annotations: {{ .Values.serviceAccount.annotations | default dict | toJson }}
 {{- end }}
