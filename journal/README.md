@@ -143,6 +143,7 @@ Add a line here for each new entry; a test checks that.
 | [163](163-stored-series-follow-retention.md) | The limit on stored series follows retention, as far as memory goes |
 | [047](047-reserve-before-allocating.md) | Reserve before allocating, and keep what grows with a shard's series in files |
 | [117](117-hold-the-memory-limit-on-a-busy-machine.md) | Reserve a query's nesting, and collect before promised memory passes the limit |
+| [951](951-cut-a-stage-again-when-memory-runs-out.md) | Cut a stage again when memory runs out |
 | [164](164-small-shares-and-exploding-labels.md) | Memory that is fixed for each shard, or grows with each value, is now bounded |
 | [049](049-require-credentials-and-check-what-peers-send.md) | Require credentials off loopback, and check what peers send |
 | [102](102-bound-what-one-write-can-cost.md) | Keep out-of-order samples in a B-tree, and count a large write before keeping it |

@@ -13,6 +13,7 @@ package budget
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -297,8 +298,16 @@ func (a *Account) Fits(n int64) error {
 
 func (a *Account) tooLarge(need int64) error {
 	return failure.New(failure.Execution,
-		"query needs at least %s of memory, but %s allows %s: select fewer series or steps, or raise --memory-limit",
+		NeedsMemory+"at least %s of memory, but %s allows %s: select fewer series or steps, or raise --memory-limit",
 		bytes(need), a.pool.node, bytes(a.limit))
+}
+
+// NeedsMemory begins the message of an error that says that some node can never hold what a query needs of it.
+const NeedsMemory = "query needs "
+
+// IsTooLarge reports whether err is such an error. It goes by the text, since only that and the kind pass between nodes.
+func IsTooLarge(err error) bool {
+	return err != nil && failure.KindOf(err) == failure.Execution && strings.Contains(err.Error(), NeedsMemory)
 }
 
 func bytes(n int64) string { return humanize.IBytes(uint64(n)) }

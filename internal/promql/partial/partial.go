@@ -111,6 +111,16 @@ func (p *Partial) Size() int64 {
 // Release gives p's memory back to its account. Tables from Finish stay valid.
 func (p *Partial) Release() {
 	p.meter.release()
+	p.releaseEvidence()
+}
+
+// DropEvidence leaves p without any.
+func (p *Partial) DropEvidence() {
+	p.releaseEvidence()
+	p.Evidence = nil
+}
+
+func (p *Partial) releaseEvidence() {
 	for _, e := range p.Evidence {
 		if e != nil {
 			e.Release()

@@ -52,7 +52,9 @@ type Cluster struct {
 	Limits  budget.Limits
 	// NewPool, if it is set, makes the memory of each node that has a part in a query.
 	NewPool func() *budget.Pool
-	Rand    *rand.Rand
+	// StoreBytes, if it is set, gives the size of a store's pool for each fragment instead.
+	StoreBytes func(*plan.Fragment) int64
+	Rand       *rand.Rand
 	// Uncached leaves the cache out, so that time is cut only as the plan says.
 	Uncached bool
 	// Sharer, if it is set, lets queries share rows.
@@ -443,6 +445,10 @@ func (s *stores) serve(ctx context.Context, request []byte, shards []scan.Shard,
 		return answer, nil, err
 	}
 	pool := s.Pool()
+	if s.StoreBytes != nil {
+		pool = budget.NewPool("a store", s.StoreBytes(f))
+		pool.Limits = s.Limits
+	}
 	if answer, err = scan.Answer(ctx, f, shards, pool.Open(), inMorsels(r)); err != nil {
 		return answer, nil, err
 	}

@@ -36,6 +36,9 @@ func (r *root) push(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Tab
 		if large, ok := errors.AsType[tooLarge](err); ok && large.node == n && n.Merges() {
 			return piece.splitState(ctx, n, g, large)
 		}
+		if whole, ok := errors.AsType[overflow](err); ok && whole.node == n && n.Merges() && !r.readsPart() {
+			return piece.aggregateBySeries(ctx, n, g, whole)
+		}
 		return t, err
 	})
 	if len(ranges) > 1 {

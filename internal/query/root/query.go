@@ -26,6 +26,7 @@
 //
 //	size.go     how large it is, by what the stores say
 //	shuffle.go  chooses how to cut it into tasks
+//	overflow.go cuts them again when a node runs out of memory
 //	task.go     evaluates one task
 //	unsplit.go  the inputs that every task needs whole
 //	bracket.go  an exact quantile that moves few of its values

@@ -3,10 +3,12 @@ package root
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/broadcast"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
@@ -50,11 +52,7 @@ func (r *root) byPartition(ctx context.Context, n, source *plan.Node, task shuff
 
 		var annos steps.Annotations
 		made, begun := r.Account.Scope(), false
-		err := r.spread(ctx, n, int(count), func(i int) shuffle.Task {
-			nth := task
-			nth.Partition.Index = i
-			return nth
-		}, func(p shuffle.Task, out *partial.Partial) error {
+		err := r.spreadPartitions(ctx, n, task, func(p shuffle.Task, out *partial.Partial) error {
 			begun = true
 			err := annos.Add(made, out.Annotations...)
 			if err == nil && operator.RivalsInSubquery(n, false, annos, 0) {
@@ -88,22 +86,31 @@ func (r *root) aggregateByPartition(ctx context.Context, n *plan.Node, g steps.G
 }
 
 func (r *root) aggregateSteps(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge) (*steps.Table, error) {
+	var ifLarge error // If this result is large too, an operator further up may do better.
+	if !n.PartitionFor([]*plan.Node{large.node}).Key.Empty() && !n.Ordered {
+		ifLarge = large
+	}
+	return r.mergeStates(ctx, n, func(collect func(shuffle.Task, *partial.Partial) error) error {
+		return r.byPartition(ctx, n, n.Operand(), shuffle.Task{Grid: g, State: true}, large, collect)
+	}, ifLarge)
+}
+
+// mergeStates finishes the states that some tasks make of an Aggregate. Unless ifLarge is nil, it fails with that once they are too large for one stage.
+func (r *root) mergeStates(ctx context.Context, n *plan.Node, run func(collect func(shuffle.Task, *partial.Partial) error) error, ifLarge error) (*steps.Table, error) {
 	var merged *partial.Partial
 	defer func() {
 		if merged != nil {
 			merged.Release()
 		}
 	}()
-	// If this result is large too, an operator further up may do better.
-	mayPass := !n.PartitionFor([]*plan.Node{large.node}).Key.Empty() && !n.Ordered
-	err := r.byPartition(ctx, n, n.Operand(), shuffle.Task{Grid: g, State: true}, large, func(_ shuffle.Task, out *partial.Partial) error {
+	err := run(func(_ shuffle.Task, out *partial.Partial) error {
 		if merged == nil {
 			merged = out.Until(ctx) // and not its task's
 			return nil
 		}
 		defer out.Release()
-		if mayPass && merged.Size() > 2*r.stores.bytes() {
-			return large
+		if ifLarge != nil && merged.Size() > 2*r.stores.bytes() {
+			return ifLarge
 		}
 		return merged.Merge(out)
 	})
@@ -149,6 +156,11 @@ func (r *root) splitState(ctx context.Context, n *plan.Node, g steps.Grid, large
 		}
 		return err
 	})
+	if budget.IsTooLarge(err) { // Fewer steps leave as many groups.
+		r.releaseTables(parts...)
+		parts = nil
+		return r.gather(ctx, n, g, large)
+	}
 	if err != nil {
 		return nil, r.firstErrorOfPieces(ctx, n, g, err)
 	}
@@ -176,17 +188,18 @@ func (r *root) stream(ctx context.Context, large tooLarge) (*shuffle.Runs, error
 	})
 }
 
-// runs calls check after each task, with the number of them all.
+// runs calls check after each task, with the number of them all, were they as large as those so far.
 func (r *root) runs(ctx context.Context, n *plan.Node, g steps.Grid, large tooLarge, check func(*shuffle.Runs, int) error) (*shuffle.Runs, error) {
 	if n.Ordered || n.Tiered && (n.Ranks() || n != r.plan.Root) || g.Len == 0 { // Runs keep no tiers, which the root's rows do not need.
 		return nil, large
 	}
-	runs := &shuffle.Runs{Grid: g}
+	runs, tasks, share := &shuffle.Runs{Grid: g}, 0.0, 0.0
 	err := r.byPartition(ctx, n, n, shuffle.Task{Grid: g}, large, func(p shuffle.Task, out *partial.Partial) error {
 		if err := runs.Add(out); err != nil {
 			return err
 		}
-		return check(runs, p.Partition.Count)
+		tasks, share = tasks+1, share+1/float64(p.Partition.Count)
+		return check(runs, int(math.Round(tasks/share)))
 	})
 	if err != nil {
 		runs.Release()

@@ -34,6 +34,9 @@ const wholeTasks = 4
 // A fragment goes out at once, with each asked shard's share of the budgets as its cap, and nearly
 // all come back answered. A store that finds it over the cap answers with its size
 // instead. The stage is then refused, sent again with more room, or cut into tasks.
+//
+// A size knows neither how much memory the stores have, nor what operators make of the labels.
+// So a stage that runs out of memory is cut too, whatever its size (overflow.go).
 type stages struct {
 	Stores
 	account *budget.Account
@@ -109,7 +112,7 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 	f.Cap, uneven = s.firstCap(f, asked)
 	result, err := s.Scatter(ctx, f)
 	if err != nil {
-		return result, err
+		return result, s.overflowed(ctx, f, err)
 	}
 	if uneven && result.Count == nil && f.Root != nil && result.Price.Exceeds(s.evenCap(1), 1) { // Only an exact count may refuse it.
 		result.Release()
@@ -125,9 +128,7 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 
 	if (f.Root != nil || f.Output == plan.SendSamples) && result.Count.Shards.Len() < asked {
 		// The stores that have answered are not in the count, and their price may have series that are only near the window.
-		exact := *f
-		exact.SizeOnly, exact.Inputs = true, nil
-		if result, err = s.Scatter(ctx, &exact); err != nil {
+		if result, err = s.count(ctx, f); err != nil {
 			return result, err
 		}
 	}
@@ -149,7 +150,15 @@ func (s *stages) run(ctx context.Context, f *plan.Fragment, hasRoom bool) (dispa
 		}
 		defer leave()
 	}
-	return s.runCharged(ctx, f)
+	result, err = s.runCharged(ctx, f)
+	return result, s.overflowed(ctx, f, err)
+}
+
+// count has every store answer f with its size.
+func (s *stages) count(ctx context.Context, f *plan.Fragment) (dispatch.Result, error) {
+	exact := *f
+	exact.SizeOnly, exact.Inputs = true, nil
+	return s.Scatter(ctx, &exact)
 }
 
 // runCharged runs a fragment that has been counted against the budgets, and has waited for
@@ -166,7 +175,7 @@ func (s *stages) runCharged(ctx context.Context, f *plan.Fragment) (dispatch.Res
 	}
 	if err == nil && result.Count != nil {
 		return dispatch.Result{}, failure.New(failure.Execution,
-			"query needs over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
+			budget.NeedsMemory+"over %s of memory for one shard's part, which is all that a query node can take: select fewer series or steps, or raise --memory-limit",
 			humanize.IBytes(uint64(again.Cap.Bytes)))
 	}
 	return result, err

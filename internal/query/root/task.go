@@ -27,7 +27,7 @@ const (
 // Help runs a task for another query node. It uses no cache.
 func Help(ctx context.Context, p *plan.Plan, task shuffle.Task, stores Stores, account *budget.Account) (dispatch.Result, error) {
 	n := p.Node(task.Node)
-	if n == nil || task.State && n.Kind != plan.Aggregate || task.Grid.Len == 0 {
+	if n == nil || task.State && n.Kind != plan.Aggregate || task.Pushed && !n.Merges() || task.Grid.Len == 0 {
 		return dispatch.Result{}, failure.New(failure.Internal, "the two nodes plan %q differently", p.Text)
 	}
 	wait, cancel := context.WithTimeout(ctx, helperPatience)
@@ -103,6 +103,9 @@ func (r *root) runTask(ctx context.Context, n *plan.Node, task shuffle.Task, sha
 	unbracketed := part
 	part.partition, part.sample = task.Partition, task.Sample
 
+	if task.Pushed {
+		return part.pushedState(ctx, n, task.Grid)
+	}
 	if task.State {
 		return part.state(ctx, n, task.Grid)
 	}

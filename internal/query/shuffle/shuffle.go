@@ -34,6 +34,8 @@ type Task struct {
 	// State asks for the state of an Aggregate whose operand is partitioned.
 	// Otherwise the result is a run of the node's rows.
 	State bool
+	// Pushed says that the shards make that state, though the partitions share its groups.
+	Pushed bool
 	// Sample says to bracket a quantile first, from one series in so many.
 	Sample int
 
@@ -45,6 +47,7 @@ func (p Task) Encode(e *wire.Encoder) {
 	p.Grid.Encode(e)
 	p.Partition.Encode(e)
 	e.Bool(p.State)
+	e.Bool(p.Pushed)
 	e.Int(p.Sample)
 	e.Varint(p.Memory)
 }
@@ -52,8 +55,8 @@ func (p Task) Encode(e *wire.Encoder) {
 // DecodeTask reads what Encode wrote.
 func DecodeTask(d *wire.Decoder) Task {
 	return Task{
-		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Sample: d.Int(),
-		Memory: max(d.Varint(), 0),
+		Node: d.Int(), Grid: steps.DecodeGrid(d), Partition: plan.DecodePartition(d), State: d.Bool(), Pushed: d.Bool(),
+		Sample: d.Int(), Memory: max(d.Varint(), 0),
 	}
 }
 
