@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -120,6 +121,10 @@ func BenchmarkPanels(b *testing.B) {
 			c := seededCluster(b, name, spec, flushes...)
 			for _, p := range panels {
 				b.Run(p.name, func(b *testing.B) {
+					if label, selector, ok := strings.Cut(p.text, " of "); ok {
+						timeLookup(b, c, label, selector, benchEnd-p.length)
+						return
+					}
 					timeFragments(b, c, suite.Query{Text: p.text, Start: benchEnd - p.ago - p.length, End: benchEnd - p.ago, Step: p.step})
 				})
 			}
@@ -174,6 +179,13 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"few_unaligned", job, 7 * day, 10 * minute, 277_123},
 		panel{"join_refresh", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 2 * minute, minute / 4, 0},
 		panel{"refresh", flagship, 2 * minute, minute / 4, 0},
+		panel{"jobs", `job of http_requests_total`, 6 * hour, 0, 0},
+		panel{"jobs_week", `job of http_requests_total`, 7 * day, 0, 0},
+		panel{"routes", `route of http_requests_total{namespace=~".+",region=~"eu-.*"}`, 6 * hour, 0, 0},
+		panel{"instances", `instance of http_requests_total{job="service-001"}`, 6 * hour, 0, 0},
+		panel{"namespaces", `namespace of up`, 6 * hour, 0, 0},
+		panel{"names", `* of http_requests_total`, 6 * hour, 0, 0},
+		panel{"metrics", `__name__ of {region="eu-west"}`, 6 * hour, 0, 0},
 		panel{"few_now", job, 0, 0, 0},
 		panel{"few_hour", job, hour, minute / 4, 0},
 		panel{"now", flagship, 0, 0, 0},
@@ -199,6 +211,22 @@ func timeFragments(b *testing.B, c cluster, q suite.Query) {
 		plan.NewFragment(sent.Program, sent.Grid, sent.Inputs).Encode(&request)
 		requests = append(requests, request.B)
 	}
+	timeRequests(b, c, requests...)
+}
+
+// timeLookup asks for a label's values, or with "*" for all names.
+func timeLookup(b *testing.B, c cluster, label, selector string, mint int64) {
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelector(selector)
+	require.NoError(b, err)
+	output, request := plan.SendLabelValues, wire.Encoder{}
+	if label == "*" {
+		output, label = plan.SendLabelNames, ""
+	}
+	plan.NewLookup(output, plan.Lookup{Name: label, Matchers: [][]*labels.Matcher{matchers}, MinT: mint, MaxT: benchEnd}).Encode(&request)
+	timeRequests(b, c, request.B)
+}
+
+func timeRequests(b *testing.B, c cluster, requests ...[]byte) {
 	var reply []byte
 	var spent, series int64
 	other := make([]byte, *evict<<20)
