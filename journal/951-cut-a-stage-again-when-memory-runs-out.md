@@ -29,6 +29,8 @@ If the groups cannot be selected, the stage is cut by series and its states are 
 
 It costs a query that can never fit a few more attempts before its 422. The groups of a derived label must still fit in one query node.
 
-## Wrong guess
+## Wrong guesses
 
-We first cut a join by all labels. That left its build side whole in every task, and that side was what did not fit.
+We first ran the finer tasks eight at a time, as others are. Each only just fits a store, so the test that weighs the heap failed. They now run one at a time.
+
+We also cut a join by all labels. That left its build side whole in every task, and that side was what did not fit.

@@ -35,6 +35,7 @@ func (s *stages) overflowed(ctx context.Context, f *plan.Fragment, err error) er
 	if f.Root == nil || !budget.IsTooLarge(err) {
 		return err
 	}
+	s.cramped.Store(true)
 	if _, ok := s.charged(plan.Exchange{Node: f.Root, Grid: f.Grid}); !ok {
 		result, refusal := s.count(ctx, f)
 		if refusal == nil {
@@ -72,6 +73,7 @@ func (r *root) spreadPartitions(ctx context.Context, n *plan.Node, task shuffle.
 		if !budget.IsTooLarge(err) || collecting != nil || refinements == mostRefinements {
 			return cmp.Or(collecting, err)
 		}
+		r.stores.cramped.Store(true)
 		var finer []int // A partition is a range of hashes, so these are its parts.
 		for _, index := range left {
 			for part := 0; part < finerBy && !done[index]; part++ {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"math"
 	"sync"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
@@ -41,6 +42,8 @@ type stages struct {
 	Stores
 	account *budget.Account
 	limits  budget.Limits
+	// cramped says that some node has run out of memory. Tasks may then only just fit, so they run one at a time.
+	cramped atomic.Bool
 
 	mu    sync.Mutex
 	sizes map[plan.Exchange]size // counted against the budgets already

@@ -59,7 +59,7 @@ func (r *root) spread(ctx context.Context, n *plan.Node, count int, nth func(i i
 		},
 	}
 	// A stage inside a task has only that task's memory.
-	if !r.hasRoom {
+	if !r.hasRoom && !r.stores.cramped.Load() {
 		stage.Helpers = func() []shuffle.Helper {
 			// Another node would have to evaluate the shared inputs anew for every task.
 			if r.from.Helpers == nil || r.plan.Node(n.ID) != n || shared.reads {

@@ -123,7 +123,7 @@ func (s *Search) matches(ctx context.Context, selectors [][]*labels.Matcher) (al
 	}
 	for _, ms := range selectors {
 		if err = ctx.Err(); err == nil {
-			all, err = s.addMatches(all, ms)
+			all, err = s.addMatches(all, s.view.index(), ms)
 		}
 		if err != nil {
 			return nil, err
@@ -142,15 +142,21 @@ func (s *Search) count(ctx context.Context, series int) error {
 	return ctx.Err()
 }
 
-func (s *Search) addMatches(all []ID, ms []*labels.Matcher) ([]ID, error) {
+// shown returns a selector that leaves out the series that the search must not find.
+func (s *Search) shown(ms []*labels.Matcher) []*labels.Matcher {
+	if s.RuleState {
+		return ms
+	}
+	return withoutHidden(ms)
+}
+
+// addMatches adds those in some parts of the view's index.
+func (s *Search) addMatches(all []ID, x index.Index, ms []*labels.Matcher) ([]ID, error) {
 	scope := s.account.Scope()
 	defer scope.Close()
-	if !s.RuleState {
-		ms = withoutHidden(ms)
-	}
 	var ids []ID
 	var err error
-	if x, in := s.view.index(), (index.Bounds{To: s.view.next, Wanted: s.present}); s.AsStored {
+	if ms, in := s.shown(ms), (index.Bounds{To: s.view.next, Wanted: s.present}); s.AsStored {
 		ids, err = x.Select(ms, in, scope)
 	} else {
 		ids, err = s.view.selectIn(x, ms, in, scope)
@@ -237,7 +243,7 @@ func (s *Search) present() *index.Set {
 func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err error) {
 	defer s.view.Catch(debug.SetPanicOnFault(true), &err)
 	tenants := s.view.tenants
-	c := s.collector(ctx, func(name string) error {
+	visitStored := func(name string) error {
 		switch {
 		case name == tenant.StoredLabel, s.hides(name):
 			return nil
@@ -245,12 +251,13 @@ func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err 
 			return cmp.Or(visit(tenant.ShownLabel), visit(tenants.ShownName(name)))
 		}
 		return visit(name)
-	})
+	}
+	c := s.collector(ctx, visitStored)
 	if len(s.selectors) == 0 {
 		s.view.index().Names(s.present(), c)
 	} else {
 		ofSenders := s.senderCollector(ctx, func(l labels.Label) error { return visit(l.Name) })
-		s.inBatches(ctx, func(ids []ID) {
+		s.byWitnesses(ctx, index.AllNames, c.Once(visitStored), func(ids []ID) {
 			s.view.index().NamesOf(ids, c)
 			ofSenders(ids)
 		})
@@ -265,7 +272,7 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 	switch name := s.view.tenants.StoredName(name); {
 	case name == tenant.StoredLabel:
 		s.collectOwners(ctx, c)
-	case s.hides(name):
+	case s.hides(name), name == "":
 	case len(s.selectors) == 0:
 		s.view.index().Values(name, s.present(), c)
 	default:
@@ -275,7 +282,7 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 			}
 			return visit(l.Value)
 		})
-		s.inBatches(ctx, func(ids []ID) {
+		s.byWitnesses(ctx, index.Subject(name), visit, func(ids []ID) {
 			s.view.index().ValuesOf(name, ids, c)
 			ofSenders(ids)
 		})
@@ -317,6 +324,10 @@ func (s *Search) inBatches(ctx context.Context, visit func([]ID)) {
 	var ids []ID
 	ids, s.err = s.matches(ctx, s.selectors)
 	s.candidates = len(ids)
+	s.visitAll(ctx, ids, visit)
+}
+
+func (s *Search) visitAll(ctx context.Context, ids []ID, visit func([]ID)) {
 	for batch := range slices.Chunk(ids, 4096) {
 		if s.err == nil {
 			s.err = s.count(ctx, len(batch))

@@ -50,22 +50,42 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 
 // appendPresent appends those of some ascending ids that are not forgotten, and are in stored or in a head of the window.
 func (v *View) appendPresent(dst, ids []ID, stored *index.Set, mint, maxt int64) []ID {
-	heads := make([]*head, 0, 4)
+	heads := v.appendHeads(make([]*head, 0, 4), mint, maxt)
+	for _, id := range ids {
+		if (stored.Has(id) || anyHas(heads, id)) && v.spans.alive(id) {
+			dst = append(dst, id)
+		}
+	}
+	return dst
+}
+
+// appendHeads appends those that overlap a window.
+func (v *View) appendHeads(heads []*head, mint, maxt int64) []*head {
 	for _, h := range v.heads {
 		if h.overlaps(mint, maxt) {
 			heads = append(heads, h)
 		}
 	}
-	for _, id := range ids {
-		present := stored.Has(id)
-		for i := 0; !present && i < len(heads); i++ {
-			present = heads[i].written.has(id)
-		}
-		if present && v.spans.alive(id) {
-			dst = append(dst, id)
+	return heads
+}
+
+func anyHas(heads []*head, id ID) bool {
+	for _, h := range heads {
+		if h.written.has(id) {
+			return true
 		}
 	}
-	return dst
+	return false
+}
+
+// presence returns a test that passes every series with a sample in a window, and few others. It is quicker than a look at their spans.
+func (v *View) presence(mint, maxt int64) func(ID) bool {
+	mint = max(mint, v.floor)
+	stored, heads := v.keptInBlocks(mint, maxt, time.Hour), v.appendHeads(nil, mint, maxt)
+	if stored == nil {
+		return func(id ID) bool { return v.spans.overlaps(id, mint, maxt) }
+	}
+	return func(id ID) bool { return stored.Has(id) || anyHas(heads, id) }
 }
 
 // present returns the series that the blocks and heads of a window have, and so all that have a sample in it.

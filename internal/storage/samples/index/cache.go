@@ -38,6 +38,7 @@ const (
 	dictionaryTable
 	literalsTable
 	hashesTable
+	groupsTable
 )
 
 func (s *Segment) cacheKey(kind tableKind, c column) CacheKey {
@@ -75,7 +76,7 @@ type Need struct {
 	Without time.Duration // about how much longer this read takes without it
 }
 
-// Fetch returns a table, or nil if the read should go without it. build returns the table and its size.
+// Fetch returns a table, or nil if the read should go without it. build returns the table and its size, or nil if it cannot make it now.
 func Fetch[T any](c *Cache, need Need, build func() (*T, int64)) *T {
 	if c == nil || need.Bytes > c.limit/largestShare {
 		return nil
@@ -93,6 +94,9 @@ func Fetch[T any](c *Cache, need Need, build func() (*T, int64)) *T {
 		return nil
 	}
 	table, bytes := build()
+	if table == nil {
+		return nil
+	}
 	made := &cacheEntry{bytes: cacheEntryBytes + bytes}
 	made.table.Store(table)
 	c.put(need.Key, made)

@@ -4,7 +4,6 @@ import (
 	"iter"
 	"math"
 	"slices"
-	"sort"
 	"strings"
 )
 
@@ -49,6 +48,17 @@ func (c *Collector) offer(text string, id ID) bool {
 		c.remember(text)
 	}
 	return ok
+}
+
+// Once returns a visit that takes strings which are known to count, and leaves out those that c has taken.
+func (c *Collector) Once(visit func(string) error) func(string) error {
+	return func(text string) error {
+		if c.has(text) {
+			return nil
+		}
+		c.remember(text)
+		return visit(text)
+	}
 }
 
 // NamesOf collects the label names of some series, whose ids ascend. It reads each of them.
@@ -182,8 +192,7 @@ func (s *Segment) namesOf(ids iter.Seq[ID], c *Collector) {
 		for place, pair := range s.rows.at(row) {
 			known := &found[place%len(found)]
 			if (pair < known.lo || pair >= known.hi) && c.offer(s.pairName(pair), id) {
-				n := sort.Search(s.byName.Len(), func(n int) bool { return s.byName.At(n) > pair })
-				*known = s.nthColumn(n - 1)
+				*known = s.columnOf(pair)
 			}
 		}
 	}

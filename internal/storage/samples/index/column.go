@@ -31,6 +31,11 @@ func (s *Segment) column(name string) column {
 
 func (s *Segment) nthColumn(n int) column { return column{s.byName.At(n), s.byName.At(n + 1)} }
 
+// columnOf returns the column that has a pair.
+func (s *Segment) columnOf(pair uint32) column {
+	return s.nthColumn(sort.Search(s.byName.Len(), func(n int) bool { return s.byName.At(n) > pair }) - 1)
+}
+
 // nameNumber returns the place of a name in byName.
 func (s *Segment) nameNumber(name string) (n int, ok bool) {
 	if s.names != nil {
