@@ -29,6 +29,7 @@ Add a line here for each new entry; a test checks that.
 | [881](881-read-a-pair-nearly-as-one-sender.md) | Find a pair's leader once, and prove most merges in one pass |
 | [882](882-let-a-read-say-what-is-settled.md) | Let a read say how far back a sample can change it |
 | [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
+| [960](960-thin-the-standby-where-the-leader-is-on-time.md) | Thin an HA standby wherever the leader is on time |
 | [890](890-windows-at-full-size.md) | Windows at full size |
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |

@@ -25,12 +25,10 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest"
-	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/promql/upstream"
@@ -46,7 +44,7 @@ var (
 	haFirstSeed = flag.Uint64("pairs.first-seed", 0, "the seed of the first of those")
 )
 
-// HA groups write in any order through two query nodes, while the cluster splits, deletes, seals, restarts and is restored.
+// HA groups write in any order through two query nodes, while the cluster splits, deletes, seals, restarts and is restored, and then thins and is backfilled.
 // After each step, queries must read as Prometheus reads the model's view of what has been written, cached or not.
 func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 	for seed := *haFirstSeed; seed < *haFirstSeed+*haSeeds; seed++ {
@@ -62,6 +60,15 @@ func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 					steps[c.IntN(len(steps))]()
 					c.check()
 				}
+				c.sealAll()
+				c.thin()
+				for range 2 {
+					c.check()
+					steps = []func(){c.split, c.deleteTarget, c.restartStores, c.restore, c.thin, c.backfill, c.backfill, c.resend}
+					steps[c.IntN(len(steps))]()
+				}
+				c.check()
+				t.Logf("a selector of senders has read %d samples of another sender's", c.replaced)
 			})
 		})
 	}
@@ -70,15 +77,17 @@ func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 // A haCluster is real stores and query nodes, beside the model.
 type haCluster struct {
 	*storetest.Cluster
-	*haDrawing // sent has what is still to be delivered
-	t          *testing.T
-	nodes      [2]*haNode
-	written    []haSample
-	deleted    []string        // values of id
-	panels     []query.Request // They are asked again and again, so caches have them.
-	lastWrite  time.Time
-	sealed     int64 // as reported
-	before     map[string]pairstest.History
+	*haDrawing   // sent has what is still to be delivered
+	t            *testing.T
+	nodes        [2]*haNode
+	written      []haSample
+	deleted      []string        // values of id
+	panels       []query.Request // They are asked again and again, so caches have them.
+	lastWrite    time.Time
+	sealed       int64 // as reported
+	before       map[string]pairstest.History
+	mayBeThinned bool
+	replaced     int // see checkSenders
 }
 
 type haNode struct {
@@ -122,31 +131,34 @@ func (c *haCluster) startNode() *haNode {
 
 func (c *haCluster) anyNode() *haNode { return c.nodes[c.IntN(len(c.nodes))] }
 
-// deliver writes the next samples. It sends a request again after a 503, and some even without.
+// deliver writes the next samples. It sends some requests twice.
 func (c *haCluster) deliver(count int) {
 	for part := range slices.Chunk(c.sent[:count], 50+c.IntN(1000)) {
-		var request prompb.WriteRequest
-		for _, s := range part {
-			request.Timeseries = append(request.Timeseries, s.timeSeries())
-		}
-		message, err := request.Marshal()
-		require.NoError(c.t, err)
-		for tries := 0; ; tries++ {
-			reply, post := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(snappy.Encode(nil, message)))
-			post.Header.Set("Content-Type", decode.MediaType)
-			c.anyNode().router.ServeWrite(reply, post)
-			if reply.Code == http.StatusServiceUnavailable && tries < 30 {
-				time.Sleep(time.Second)
-				continue
-			}
+		for again := true; again; again = c.IntN(10) == 0 {
+			reply := c.post((*ingest.Router).ServeWrite, part)
 			require.Equal(c.t, http.StatusNoContent, reply.Code, reply.Body.String())
-			if c.IntN(10) > 0 {
-				break
-			}
 		}
 	}
 	c.written, c.sent = append(c.written, c.sent[:count]...), c.sent[count:]
 	c.lastWrite = time.Now()
+}
+
+// post sends a request again after a 503.
+func (c *haCluster) post(serve func(*ingest.Router, http.ResponseWriter, *http.Request), samples []haSample) *httptest.ResponseRecorder {
+	var request prompb.WriteRequest
+	for _, s := range samples {
+		request.Timeseries = append(request.Timeseries, s.timeSeries())
+	}
+	message, err := request.Marshal()
+	require.NoError(c.t, err)
+	for tries := 0; ; tries++ {
+		reply, post := httptest.NewRecorder(), httptest.NewRequest(http.MethodPost, "/", bytes.NewReader(snappy.Encode(nil, message)))
+		post.Header.Set("Content-Type", decode.MediaType)
+		if serve(c.anyNode().router, reply, post); reply.Code != http.StatusServiceUnavailable || tries == 30 {
+			return reply
+		}
+		time.Sleep(time.Second)
+	}
 }
 
 func (c *haCluster) split() {
@@ -176,11 +188,8 @@ func (c *haCluster) seal() {
 	}
 	window := min(2*time.Hour, time.Since(time.UnixMilli(oldest-restOfTest)).Truncate(time.Second))
 	c.t.Log("seal", window)
-	values, err := settings.ParseValues(map[string]string{"late-window": window.String()})
-	require.NoError(c.t, err)
-	n := c.anyNode()
-	_, err = n.router.Admin().ChangeSettings(c.t.Context(), n.Watcher, admin.SettingsChange{Values: values})
-	require.NoError(c.t, err)
+	c.change("late-window", window.String())
+	c.mayBeThinned = true
 	time.Sleep(12 * time.Second)
 }
 
@@ -291,7 +300,11 @@ func (c *haCluster) check() {
 	everything := query.Request{Text: `{id!=""}[2h]`, Start: c.end, End: c.end, Options: query.Options{Strong: true, NoStore: true}}
 	c.compare(merged, everything)
 	everything.Text = `{__replica__=~"a|c"}[2h]`
-	c.compare(queryable(series, copies), everything)
+	if c.mayBeThinned {
+		c.replaced = max(c.replaced, c.checkSenders(everything, series, copies))
+	} else {
+		c.compare(queryable(series, copies), everything)
+	}
 	for range 8 {
 		r := c.drawQuery()
 		r.Strong, r.NoStore = true, c.IntN(2) == 0
@@ -303,9 +316,7 @@ func (c *haCluster) check() {
 	}
 }
 
-func (c *haCluster) compare(model storage.Queryable, r query.Request) {
-	want, err := suite.Ask(model, suite.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, 0)
-	require.NoError(c.t, err)
+func (c *haCluster) ask(r query.Request) *query.Result {
 	result, err := c.anyNode().Query(c.t.Context(), r, nil)
 	for tries := 0; err != nil && tries < 10; tries++ {
 		time.Sleep(time.Second)
@@ -313,6 +324,13 @@ func (c *haCluster) compare(model storage.Queryable, r query.Request) {
 	}
 	require.NoError(c.t, err, "%+v", r)
 	c.sealed = max(c.sealed, result.SealedThrough)
+	return result
+}
+
+func (c *haCluster) compare(model storage.Queryable, r query.Request) {
+	want, err := suite.Ask(model, suite.Query{Text: r.Text, Start: r.Start, End: r.End, Step: r.Step}, 0)
+	require.NoError(c.t, err)
+	result := c.ask(r)
 	got := result.Value
 	if result.Table != nil {
 		got = upstream.Matrix(result.Table)

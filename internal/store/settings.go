@@ -323,7 +323,7 @@ func (n *Node) firstSettings(id int) settings.Settings {
 	if s.ClusterVersion >= version.V4 {
 		s.FoundedAt = s.ClusterVersion
 	} else {
-		s.Placement = 0 // Release 0.3.0 would drop it.
+		s.Placement, s.HAHistory = 0, 0 // Release 0.3.0 would drop them.
 	}
 	if id == settings.DecidingShard {
 		s = n.withRows(s)

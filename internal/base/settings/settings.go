@@ -40,6 +40,14 @@ const (
 	RetentionName = "retention"
 	// PlacementName is the name of the field that sets Placement.
 	PlacementName = "placement"
+	// HAHistoryName is the name of the field that sets HAHistory.
+	HAHistoryName = "ha-history"
+)
+
+// These are the values of HAHistory.
+const (
+	Thin int64 = iota + 1 // sealed samples of HA standbys are dropped, where no merged read can tell
+	KeepAll
 )
 
 // Settings are one version of a cluster's settings.
@@ -57,6 +65,9 @@ type Settings struct {
 
 	// ExemplarMemory is the most bytes that one shard's exemplars take; 0 is DefaultExemplarMemory. It needs cluster version 4.
 	ExemplarMemory int64
+
+	// HAHistory says what is kept of HA standbys' samples; 0 is Thin. It needs cluster version 4.
+	HAHistory int64
 
 	// Placement says where new series go; 0 is placement.DefaultMode. It needs cluster version 4.
 	Placement placement.Mode
@@ -144,6 +155,11 @@ var Fields = []Field{
 		Name: PlacementName, Help: "Where new series go: 'windows' keeps each job on a few stores, 'hash' spreads it over all, and 'auto' chooses by the cluster's size.",
 		Default: int64(placement.DefaultMode), choices: placement.ModeNames,
 		in: func(s *Settings) *int64 { return (*int64)(&s.Placement) },
+	},
+	{
+		Name: HAHistoryName, Help: "What is kept of HA standbys' sealed samples: 'thin' drops those that the leader's stand for, and 'all' keeps them, in twice the disk.",
+		Default: Thin, choices: []string{Thin: "thin", KeepAll: "all"},
+		in: func(s *Settings) *int64 { return &s.HAHistory },
 	},
 }
 
@@ -285,7 +301,7 @@ func (s Settings) Succeeding(other Settings) Settings {
 	s.Retentions = s.succeedingRetentions(other)
 	s.Retention = max(s.Retention, other.Retention)
 	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
-	s.HasRows = s.HasRows || other.HasRows
+	s.HasRows, s.HAHistory = s.HasRows || other.HasRows, max(s.HAHistory, other.HAHistory)
 	return s
 }
 

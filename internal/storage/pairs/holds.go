@@ -139,7 +139,11 @@ func (m *Merger) look(t int64) (again int64) {
 		if t-h.last.T < lookback {
 			wait = max(wait, patience(h.pace))
 		}
-		if h.reader != plain { // By then a successor has lasted, or the takeover has come.
+		isLed := h.reader == plain && i > 0 && t-order[0].last.T <= patience(order[0].pace) // A leader that is on time keeps the others waiting then too.
+		if isLed {
+			wait = max(wait, patience(order[0].pace))
+		}
+		if h.reader != plain || isLed { // By then a successor has lasted, or the takeover has come.
 			overdue = r.last.T + wait + r.step/2 + delivery
 		}
 		switch {

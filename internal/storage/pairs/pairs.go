@@ -9,7 +9,7 @@
 package pairs
 
 // RuleVersion must rise with any change to what Merge picks. Stores keep tables of merged series, and use none of another version.
-const RuleVersion = 3
+const RuleVersion = 4
 
 // Times are in milliseconds.
 const (

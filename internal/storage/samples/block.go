@@ -7,6 +7,7 @@ import (
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
+	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -39,8 +40,9 @@ func floorTo(t, unit int64) int64 {
 type block struct {
 	*mapped.File
 	blockHeader
-	series int // in the directory
-	flush  int // the count of flushes since Open when its newest sample was written
+	thinned timeRange // in which the standbys' copies have been. It follows the header, unless it is empty
+	series  int       // in the directory
+	flush   int       // the count of flushes since Open when its newest sample was written
 
 	claimed   bool              // see DB.claim
 	purged    uint64            // 1 + the spans.forgetting as of which it has no forgotten series, or 0; only compaction uses it
@@ -157,8 +159,13 @@ func openBlock(path string) (_ *block, err error) {
 		}
 	}
 	defer mapped.Catch(debug.SetPanicOnFault(true), &err)
+	thinned := timeRange{1, 0}
+	if rest := mapped.Cast[timeRange](f.Section(5)[unsafe.Sizeof(blockHeader{}):]); len(rest) > 0 {
+		thinned = mapped.Load(f, &rest[0])
+	}
 	return &block{
 		File:        f,
+		thinned:     thinned,
 		series:      len(mapped.Cast[uint32](f.Section(4))),
 		blockHeader: mapped.Load(f, &mapped.Cast[blockHeader](f.Section(5))[0]),
 	}, nil

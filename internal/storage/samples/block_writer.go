@@ -22,6 +22,7 @@ type blockWriter struct {
 	last    *dayWriter      // the one of days that was used last
 	tables  *mapped.Scratch // holds each day's ids, entries and directory
 	encoded []byte
+	thinned *timeRange // see block
 
 	mainDay     int64 // the tables of this day start with room for so many entries
 	mainEntries int
@@ -57,7 +58,13 @@ func newBlockWriter(dir string, tables *mapped.Scratch) *blockWriter {
 func (w *blockWriter) addFloats(id ID, ts []int64, vs []float64) {
 	for len(ts) > 0 {
 		n := sameDay(min(len(ts), chunkFloats), func(i int) int64 { return ts[i] })
-		w.encoded = chunk.Encode(w.encoded[:0], ts[:n], vs[:n])
+		w.encoded = w.encoded[:0]
+		for from, to := 0, n; from < n; from, to = to, n {
+			if w.thinned != nil {
+				to = from + untilDense(ts[from:n])
+			}
+			w.encoded = chunk.Encode(w.encoded, ts[from:to], vs[from:to])
+		}
 		w.add(id, chunk.Chunk{MinT: ts[0], MaxT: ts[n-1], Data: w.encoded}, n, n*floatBytes, 0)
 		ts, vs = ts[n:], vs[n:]
 	}
@@ -148,7 +155,11 @@ func (w *blockWriter) finish(files *draft) ([]*block, error) {
 		d.EndSection(mapped.Cast[byte](bases))
 		d.EndSection(mapped.Cast[byte](pages))
 		d.EndSection(mapped.Cast[byte](firsts))
-		d.EndSection(mapped.Cast[byte]([]blockHeader{d.blockHeader}))
+		header := mapped.Cast[byte]([]blockHeader{d.blockHeader})
+		if w.thinned != nil {
+			header = append(header, mapped.Cast[byte]([]timeRange{*w.thinned})...)
+		}
+		d.EndSection(header)
 		d.EndSection(mapped.Cast[byte](d.ids))
 		d.EndSection(nil) // version 1 kept its tables of cells in these two
 		d.EndSection(nil)
@@ -187,11 +198,12 @@ func (w *blockWriter) abort() {
 	w.last = nil
 }
 
-// copyTo writes everything that r holds of a series to w.
-func (r *Reader) copyTo(w *blockWriter, id ID) error {
+// copyTo writes everything that r holds of a series to w, but for some ascending times.
+func (r *Reader) copyTo(w *blockWriter, id ID, dropped []timeRange) error {
 	r.wantsRuns = true
 	return r.decodeInSlices(id, func(sole chunk.Chunk) {
-		if n := len(r.T); sole.Data != nil && n > 0 && r.T[0] == sole.MinT && r.T[n-1] == sole.MaxT { // Encoding takes ten times as long as decoding.
+		r.leaveOut(dropped)
+		if n := len(r.T); sole.Data != nil && len(dropped) == 0 && n > 0 && r.T[0] == sole.MinT && r.T[n-1] == sole.MaxT { // Encoding takes ten times as long as decoding.
 			w.add(id, sole, n, n*floatBytes, 0)
 		} else {
 			w.addFloats(id, r.T, r.V)

@@ -44,7 +44,7 @@ type cellEntry struct {
 	sum         uint32 // see mapped.Sum
 	size        uint16 // in tableUnits
 	reach       chunk.Reach
-	first, last uint16 // its times, in cells from the start of the file's first day, rounded down
+	first, last uint16 // its times, in cells from the start of the file's first day, rounded down. See also byTerms
 }
 
 // tableUnit is what a table is padded to. Its checksum is slow on any rest.

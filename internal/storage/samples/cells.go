@@ -146,10 +146,11 @@ func (r *Reader) addTables(file int, reach chunk.Reach) {
 		if rank < 0 {
 			continue
 		}
-		switch e := c.entries.At(int(rank)); {
-		case e.last < from || to < e.first:
-		case e.reach < reach:
-			r.untabled = append(r.untabled, untabledSeries{j, timeRange{origin + int64(e.first)*chunk.CellMillis, origin + (int64(e.last)+1)*chunk.CellMillis - 1}})
+		e := c.entries.At(int(rank))
+		switch first := e.first &^ byTerms; {
+		case e.last < from || to < first:
+		case e.reach < reach || first != e.first && !r.readsTerms:
+			r.untabled = append(r.untabled, untabledSeries{j, timeRange{origin + int64(first)*chunk.CellMillis, origin + (int64(e.last)+1)*chunk.CellMillis - 1}})
 		default:
 			r.tables = append(r.tables, locatedTable{e, int32(j), int32(file), r.firstTables[j]})
 			r.firstTables[j] = int32(len(r.tables))
@@ -208,8 +209,12 @@ func (r *Reader) readTables(nth int) error {
 				return err
 			}
 		}
-		r.Tables = append(r.Tables, chunk.Chunk{})
-		r.Tables[len(r.Tables)-1].SetTable(c.use.CopySummed(r.tableCopies[used:], data, t.sum))
+		if data = c.use.CopySummed(r.tableCopies[used:], data, t.sum); t.first&byTerms != 0 {
+			r.Tables = tableList(data).appendTo(r.Tables)
+		} else {
+			r.Tables = append(r.Tables, chunk.Chunk{})
+			r.Tables[len(r.Tables)-1].SetTable(data)
+		}
 		at, used = t.next, used+len(data)
 	}
 	r.prefetchTables(nth + 1)

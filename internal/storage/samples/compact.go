@@ -30,12 +30,17 @@ func (db *DB) maintain(ctx context.Context) {
 	var tabulated *Contents
 	var retry <-chan time.Time
 	var pause time.Duration
+	var thinnedBy int64
 	for firstPart, scrubbed := rand.Int64N(scrubParts), int64(0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 			db.patrol(&p)
+			if horizon := db.layout.Load().horizon(); horizon > thinnedBy { // A pin may have held it back at the last flush.
+				thinnedBy = horizon
+				db.wakeCompaction()
+			}
 			if contents := db.Contents(); contents != tabulated && contents.Err() == nil && db.tabulateUnwritten(ctx) {
 				tabulated = contents
 			}
@@ -126,7 +131,7 @@ func (db *DB) compact(ctx context.Context) error {
 			v.Close()
 			return nil
 		}
-		job := rewrite{blocks: inputs.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: &db.mergePacer}
+		job := rewrite{blocks: inputs.blocks, mint: math.MinInt64, live: live, segments: v.segments, next: v.next, pacer: &db.mergePacer, thinning: v.thinningOf(inputs.blocks)}
 		held := layout{contents: v.contents, segments: v.segments, blocks: inputs.blocks}
 		held.each(resource.Retain)
 		v.Close()

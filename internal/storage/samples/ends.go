@@ -21,6 +21,11 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 			return err
 		}
 	}
+	for i := 0; r.fills && i < len(ids); i++ {
+		if r.mayHaveHoles(ids[i]) {
+			e.Skip(i)
+		}
+	}
 	mint, maxt := e.Bounds()
 	// A long window needs only the ends and the resets of the blocks in its middle, which their tables have.
 	reach, cells := chunk.NoTable, r.cells[:0]

@@ -26,6 +26,7 @@ type cut struct {
 	retired *retention.Floors
 	spans   *spans
 	head    *head // the last one before the checkpoint
+	horizon int64 // of the Turns
 }
 
 // Checkpoint returns the last one that was flushed. Its Meta is read only.
@@ -46,7 +47,7 @@ func (db *DB) Due() bool {
 			db.options.Logger.Warn("more series are being written than memory holds, so blocks are cut early: raise --memory-limit", "headBytes", limit)
 		}
 		return true
-	case w.forgot:
+	case w.forgot, w.undo.turns.Load().horizon() >= w.cutHorizon+horizonPerCut:
 		return true
 	case w.head.samples == 0 && w.expired:
 		return true // an idle shard has no other cut coming that would free the space
@@ -59,7 +60,8 @@ func (db *DB) Due() bool {
 func (db *DB) Cut(c Checkpoint) {
 	w := &db.writer
 	c.Meta = slices.Clone(c.Meta)
-	pending := &cut{c, w.deleted, db.Retired(), w.spans.freeze(), w.head}
+	w.cutHorizon = w.undo.turns.Load().horizon()
+	pending := &cut{c, w.deleted, db.Retired(), w.spans.freeze(), w.head, w.cutHorizon}
 	calm := w.head.calm()
 	db.mergePacer.on.Store(calm)
 	db.inBurst.Store(!calm && (w.head.recent.Len() >= burstSeries/4 || w.head.flooded(db.options.HeadBytes()) || w.head.isImport()))
@@ -147,6 +149,7 @@ func (db *DB) flush(v *View, c *cut) (err error) {
 		db.publish(func(l *layout) {
 			l.spanFile, l.segments, l.blocks, l.heads = written, segments, blocks, slices.Delete(l.heads, 0, len(heads))
 			l.savedRetired = c.retired
+			l.savedHorizon = c.horizon
 		})
 	})
 }

@@ -175,16 +175,21 @@ func (k *kin) describe(v *View, ids []ID, account *budget.Account) (kin, error) 
 		}
 		m := &added.members[i]
 		m.source, m.kind = number, pairs.KindOf(func(name string) string { return index.KeyValue(key, name) })
-		key = index.DeleteLabel(key, pairs.StoredLabel)
-		if le := index.KeyValue(key, labels.BucketLabel); strings.HasSuffix(le, ".0") {
-			var bare string
-			if bare, m.dotted = pairs.OtherSpelling(le); m.dotted {
-				key = index.SetLabel(key, labels.BucketLabel, bare)
-			}
-		}
-		m.family = [2]uint64{maphash.Bytes(familySeeds[0], key), maphash.Bytes(familySeeds[1], key)}
+		key, m.family, m.dotted = familyOf(key)
 	}
 	return added, nil
+}
+
+// familyOf returns what a member notes of a stored series' key. It overwrites the key, and returns its memory.
+func familyOf(key []byte) (_ []byte, family [2]uint64, dotted bool) {
+	key = index.DeleteLabel(key, pairs.StoredLabel)
+	if le := index.KeyValue(key, labels.BucketLabel); strings.HasSuffix(le, ".0") {
+		var bare string
+		if bare, dotted = pairs.OtherSpelling(le); dotted {
+			key = index.SetLabel(key, labels.BucketLabel, bare)
+		}
+	}
+	return key, [2]uint64{maphash.Bytes(familySeeds[0], key), maphash.Bytes(familySeeds[1], key)}, dotted
 }
 
 // fill has a blank kin take the members of two others, and puts the added ones into the rings of their families.

@@ -27,6 +27,7 @@ type merger struct {
 	terms          []sourceLead // see termsOf
 	termsFor       fileGroup
 	nearLed        int
+	sourceOf       func(ID) pairs.Source  // if the Reader fills
 	validities     map[fileGroup]validity // of merged tables, in the Reader's view
 
 	// These are of the series being read.
@@ -72,15 +73,17 @@ func (m *merger) reservedBytes() int64 {
 	return int64(mergedSampleBytes*m.mostSamples + m.mostRunBytes)
 }
 
-// aimMerger is the part of Reset for a Joined view.
+// aimMerger is the part of Reset for a view that is Joined, or whose holes are filled.
 func (r *Reader) aimMerger(v *View) {
 	if r.merger == nil {
-		r.merger = &merger{any: Reader{account: r.account, wantsRuns: true}, leader: Reader{account: r.account, wantsRuns: true}}
+		r.merger = &merger{any: Reader{account: r.account, wantsRuns: true}, leader: Reader{account: r.account, wantsRuns: true, readsTerms: true}}
 		r.merger.past.reader = Reader{account: r.account, wantsRuns: true}
 		r.merger.validities = map[fileGroup]validity{}
 	}
 	m := r.merger
-	r.merges, m.past.of, m.rule.Past = true, r, &m.past
+	if m.past.of, m.rule.Past = r, &m.past; r.fills {
+		m.sourceOf = v.sources()
+	}
 	m.stored, m.place = View{viewState: v.viewState}, 0
 	m.any.view, m.leader.view = nil, nil
 	if m.leadership, m.nearLed = v.led, 0; r.whole.clip(v.led.window) != r.whole {
@@ -97,6 +100,8 @@ func (r *Reader) readerOf(which *Reader, times timeRange) *Reader {
 		around := r.whole.widened(pairs.Foresight, pairs.Hindsight)
 		if which == &r.merger.leader {
 			around = r.whole.widened(evenBefore, evenAfter)
+		} else if r.fills {
+			around = r.whole.widened(dayMillis, dayMillis)
 		}
 		which.Reset(&r.merger.stored, around.from, around.to)
 	}

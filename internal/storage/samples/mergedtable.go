@@ -2,14 +2,12 @@ package samples
 
 import (
 	"encoding/binary"
-	"errors"
 	"math"
 	"slices"
 	"unsafe"
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -22,7 +20,7 @@ import (
 // That is made from the cell file's own blocks and one group's copies, and leaves out the ends, which other days have a part in. A read
 // uses it only for times at which nothing else can have a part, and only if the turns are still the same. So it cannot be out of date.
 
-// A mergedHeader precedes such a table.
+// A mergedHeader precedes the tableList of such a series.
 type mergedHeader struct {
 	file  timeRange // of the cell file's blocks
 	stamp uint64    // see stampOf
@@ -42,21 +40,10 @@ func (i timeRange) inner() timeRange {
 	return timeRange{i.from + pairs.Foresight, i.to - pairs.Hindsight}
 }
 
-// turnsIn returns those that are in force at some of the times.
-func turnsIn(turns pairs.Turns, times timeRange) pairs.Turns {
-	for len(turns) > 1 && turns[1].From <= times.from {
-		turns = turns[1:]
-	}
-	for len(turns) > 0 && turns[len(turns)-1].From > times.to {
-		turns = turns[:len(turns)-1]
-	}
-	return turns
-}
-
 // stampOf stands for the rule, and for a group's turns in some times.
 func stampOf(turns pairs.Turns, times timeRange) uint64 {
 	text := binary.AppendUvarint(nil, pairs.RuleVersion)
-	for _, turn := range turnsIn(turns, times) {
+	for _, turn := range turns.During(times.from, times.to) {
 		text = binary.AppendUvarint(binary.AppendVarint(text, max(turn.From, times.from)), uint64(len(turn.Order)))
 		for _, sender := range turn.Order {
 			text = append(binary.AppendUvarint(text, uint64(len(sender))), sender...)
@@ -67,38 +54,18 @@ func stampOf(turns pairs.Turns, times timeRange) uint64 {
 
 // A tableMerger makes the merged tables of one cell file.
 type tableMerger struct {
-	view    *View // has only the file's blocks
-	file    timeRange
-	reader  Reader
-	own     Reader // of the carrier, as it is stored
-	encoder chunk.TableEncoder
-	key     []byte
-	ids     []ID
-	table   []byte
+	*copyReader // of the file's blocks
+	file        timeRange
+	encoder     chunk.TableEncoder
+	key         []byte
+	ids         []ID
+	table       []byte
+	list        tableList // after a mergedHeader
 }
-
-// newTableMerger takes a layout of the blocks, the segments and the spans. The caller closes it.
-func newTableMerger(l layout, next ID, turns *Turns) *tableMerger {
-	state := &viewState{viewFiles: &viewFiles{sharedLayout: &sharedLayout{layout: l}, next: next, turns: turns}, floor: math.MinInt64}
-	m := &tableMerger{view: &View{viewState: state}, file: timesOfBlocks(l.blocks)}
-	m.renewReader()
-	return m
-}
-
-// renewReader bounds its memory. A series that needs more is very dense, and gets no merged table.
-func (m *tableMerger) renewReader() {
-	const mostBytes = 32 << 20
-	m.reader, m.own = Reader{}, Reader{}
-	account := budget.NewPool("compaction", mostBytes).Open()
-	m.reader.ReserveFrom(account)
-	m.own.ReserveFrom(account)
-}
-
-func (m *tableMerger) close() { _ = m.view.lease.Close() } // a read that failed has said so
 
 // merge returns what a copy's table should carry, given where the copy is even. That is valid until the next call, and often nothing.
 func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]byte, error) {
-	turns, inner := turnsIn(m.view.turns.Of(source.Group), m.file), m.file.inner()
+	turns, inner := m.view.turns.Of(source.Group).During(m.file.from, m.file.to), m.file.inner()
 	alwaysLeads := !slices.ContainsFunc(turns, func(turn pairs.Turn) bool { return turn.Order[0] != source.Sender })
 	alwaysEven := slices.ContainsFunc(evens, func(e chunk.Even) bool { return e.First <= inner.from && inner.to <= e.Last })
 	if source.StandIn || !leadsIn(turns, source.Sender) || alwaysLeads && alwaysEven || inner.isEmpty() || !m.view.spans.alive(id) {
@@ -114,32 +81,48 @@ func (m *tableMerger) merge(id ID, source pairs.Source, evens []chunk.Even) ([]b
 	}
 	r := &m.reader
 	r.Reset(m.view.Joined(kinship), inner.from, inner.to)
-	onlyFloats, isOwn := true, alwaysLeads
 	r.merger.past.asked = false
-	for from := inner.from; from <= inner.to && err == nil && onlyFloats; from += dayMillis {
-		if err = r.ReadBetween(id, from, from+dayMillis-1); err == nil {
-			r.MinT, r.MaxT = from, min(from+dayMillis-1, inner.to)
-			r.decodeFrom(0)
-			if m.encoder.Add(r.T, r.V); isOwn {
-				isOwn, err = m.hasJust(id, r)
-			}
-			r.MinT, r.MaxT, onlyFloats = inner.from, inner.to, !r.Histograms
+	header := mergedHeader{isOwn: alwaysLeads, file: m.file, stamp: stampOf(turns, m.file), reach: math.MaxUint16}
+	m.list = append(m.list[:0], make([]byte, mergedHeaderSize)...)
+	for rest := inner.clip(r.view.lifeOf(r.view.kin.place(id, 0))); !rest.isEmpty() && header.reach != chunk.NoTable; {
+		end := cutAtTakeovers(rest, turns)
+		if err := m.addTable(id, timeRange{rest.from, end}, &header); err != nil {
+			return nil, m.forgive(err)
 		}
-	}
-	header := mergedHeader{isOwn: isOwn, file: m.file, stamp: stampOf(turns, m.file)}
-	m.table, header.reach = m.encoder.Finish(append(m.table[:0], make([]byte, mergedHeaderSize)...))
-	if _, isDamage := errors.AsType[*CorruptError](err); err != nil && !isDamage {
-		m.renewReader()
-		return nil, m.view.lease.Err()
+		rest.from = end + 1
 	}
 	// What the rule has asked of the past may be in other files, or may yet be written.
-	if header.reach == chunk.NoTable || !onlyFloats || r.merger.past.asked || err != nil {
-		return nil, err
+	if header.reach == chunk.NoTable || len(m.list) == mergedHeaderSize || len(m.list) > mostMergedBytes || r.merger.past.asked {
+		return nil, nil
 	}
-	if copy(m.table, mapped.Cast[byte]([]mergedHeader{header})); isOwn {
-		return m.table[:mergedHeaderSize], nil
+	if copy(m.list, mapped.Cast[byte]([]mergedHeader{header})); header.isOwn {
+		return m.list[:mergedHeaderSize], nil
 	}
-	return m.table, nil
+	return m.list, nil
+}
+
+// mostMergedBytes leaves room in a cellEntry for the table that carries them.
+const mostMergedBytes = 256 << 10
+
+// addTable lists the table of some times of the merged series, and has the header say what also holds for that.
+func (m *tableMerger) addTable(id ID, times timeRange, header *mergedHeader) (err error) {
+	r, onlyFloats := &m.reader, true
+	for from := times.from; from <= times.to && err == nil && onlyFloats; from += dayMillis {
+		r.MinT, r.MaxT = from, min(from+dayMillis-1, times.to)
+		if err = r.Read(id); err == nil {
+			r.decodeFrom(0)
+			if m.encoder.Add(r.T, r.V); header.isOwn {
+				header.isOwn, err = m.hasJust(id, r)
+			}
+			onlyFloats = !r.Histograms
+		}
+	}
+	var reach chunk.Reach
+	if m.table, reach = m.encoder.Finish(m.table[:0]); !onlyFloats {
+		reach = chunk.NoTable
+	}
+	m.list, header.reach = m.list.with(m.table), min(header.reach, reach)
+	return err
 }
 
 // hasJust reports whether a copy has the same samples as a reader has decoded, in that reader's window.
@@ -202,22 +185,13 @@ func (v *View) validityOf(of fileGroup) validity {
 		return validity{timeRange: timeRange{1, 0}}
 	}
 	own := timeRange{max(of.file.from, v.floor, turns[0].From), of.file.to}
-	leaveOut := func(other timeRange) {
-		switch {
-		case !other.overlaps(own):
-		case other.from-own.from > own.to-other.to:
-			own.to = other.from - 1
-		default:
-			own.from = other.to + 1
-		}
-	}
 	for _, b := range v.blocks {
 		if !slices.Contains(v.cells[i].blocks, b) {
-			leaveOut(timeRange{b.minT, b.maxT})
+			own = own.without(timeRange{b.minT, b.maxT})
 		}
 	}
 	for _, h := range v.heads {
-		leaveOut(timeRange{h.minT.Load(), h.maxT.Load()}.clip(of.file))
+		own = own.without(timeRange{h.minT.Load(), h.maxT.Load()}.clip(of.file))
 	}
 	return validity{own.inner(), stampOf(turns, of.file)}
 }
@@ -243,7 +217,7 @@ func (r *Reader) eachMergedTable(leader *Reader, group pairs.Group, window timeR
 		from := leader
 		if !header.isOwn {
 			from = &m.tabled
-			from.Tables, from.Floor = append(from.Tables[:0], chunk.TableOf(carried[mergedHeaderSize:])), leader.Floor
+			from.Tables, from.Floor = tableList(carried[mergedHeaderSize:]).appendTo(from.Tables[:0]), leader.Floor
 		}
 		isKnown := func(one *relative) bool { return one.Sender != "" && one.Group == group && !one.StandIn }
 		for rest := window.clip(valid.timeRange); !rest.isEmpty(); {

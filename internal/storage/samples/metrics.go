@@ -46,6 +46,14 @@ func NewMetrics(reg prometheus.Registerer) *Metrics {
 	gauge("fanout_samples_blocks", "Blocks on disk.", func(s Stats) int64 { return int64(s.Blocks) })
 	gauge("fanout_samples_head_bytes", "Memory holding samples that are not yet in blocks.", func(s Stats) int64 { return s.HeadBytes })
 	gauge("fanout_samples_disk_bytes", "Size of blocks and index.", func(s Stats) int64 { return s.DiskBytes })
+	with.NewGaugeFunc(prometheus.GaugeOpts{Name: "fanout_samples_thinning_replicas", Help: "Replicas that are dropping sealed samples of HA standbys, or wait for their turn to."}, func() (replicas float64) {
+		for db := range m.open.Range {
+			if db.(*DB).Thinning() {
+				replicas++
+			}
+		}
+		return replicas
+	})
 	return m
 }
 

@@ -10,7 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
-// purge writes a few blocks again without the series that the last checkpoint has forgotten or retired, or reports that none has any.
+// purge writes a few blocks again without the series that the last checkpoint has forgotten or retired, and thins them. Or it reports that none needs that.
 //
 // Blocks that share a cell file are replaced together with it, so that long queries never go without their tables.
 func (db *DB) purge(ctx context.Context) (done bool, err error) {
@@ -19,6 +19,7 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	b, err := v.pickPurge(live)
 	if b == nil && err == nil {
 		err = db.endPurge(v, live)
+		b = v.pickThinning()
 	}
 	if b == nil && err == nil {
 		b, done, err = v.pickRetired(live)
@@ -32,7 +33,7 @@ func (db *DB) purge(ctx context.Context) (done bool, err error) {
 	if cells != nil {
 		held.blocks = cells.blocks
 	}
-	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, retired: v.savedRetired, segments: v.segments, next: v.next, pacer: new(pacer)}
+	job := rewrite{blocks: held.blocks, mint: math.MinInt64, live: live, retired: v.savedRetired, segments: v.segments, next: v.next, pacer: new(pacer), thinning: v.thinningOf(held.blocks)}
 	job.pacer.on.Store(true) // Nothing waits for it.
 	held.each(resource.Retain)
 	defer held.each(resource.Release)

@@ -41,8 +41,10 @@ type Reader struct {
 	unsorted  bool // T is several runs that interleave
 
 	merges bool    // the view is Joined
+	fills  bool    // the view shows copies as they were sent, and they may have been thinned: see holes.go
 	merger *merger // made on demand
 
+	readsTerms  bool         // of a copy, it needs only the times in which that leads: see byTerms
 	cells       []cellCursor // made on demand
 	hasCells    bool
 	cellsWithin timeRange // see addCellCursors
@@ -118,7 +120,7 @@ func (r *Reader) CopyBytes() int {
 func (r *Reader) reserve(more int) error {
 	const floatCopies = 3 // in a list that grows, or in a kernel's columns
 	need := r.copyBytes + int64(more)
-	if r.merges {
+	if r.merges || r.fills {
 		need += r.merger.reservedBytes()
 	}
 	if r.floatBytes+r.histogramBytes > ordinaryBytes {
@@ -197,14 +199,14 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 	}
 	r.view, r.Floor, r.located, r.scattered = v, v.floor, 0, false
 	r.whole, r.touched, r.checkedEdits = timeRange{mint, maxt}, false, 0
-	if len(v.kin.ids) > 0 {
+	if r.merges, r.fills = len(v.kin.ids) > 0, v.showing == asSent && mint <= v.turns.Horizon && v.turns.Horizon != 0; r.merges || r.fills {
 		r.aimMerger(v)
 	}
 }
 
 func (r *Reader) reset(blocks []*leasedBlock, heads []*head, mint, maxt int64) {
 	r.view, r.cursors, r.heads, r.MinT, r.MaxT = nil, r.cursors[:0], heads, mint, maxt
-	r.prefetched, r.refusal, r.hasCells, r.merges = r.prefetched[:0], nil, false, false
+	r.prefetched, r.refusal, r.hasCells, r.merges, r.fills = r.prefetched[:0], nil, false, false, false
 	r.clear()
 	for _, b := range blocks {
 		if b.overlaps(mint, maxt) {
@@ -224,6 +226,9 @@ func (r *Reader) read(id ID, reach chunk.Reach) (err error) {
 	}
 	if r.clear(); r.merges && r.isMerged(id) {
 		return r.readMerged(false)
+	}
+	if r.fills && r.mayHaveHoles(id) {
+		return r.readFilled(id)
 	}
 	if err := r.readFiles(id, reach); err != nil {
 		return err

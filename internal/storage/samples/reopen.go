@@ -6,6 +6,8 @@ import (
 	"math"
 	"runtime/debug"
 	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/retention"
 )
 
 // Deleted returns the time before which samples have been deleted, and none can be stored.
@@ -51,14 +53,19 @@ func (db *DB) dropDeleted() (done bool, err error) {
 	return false, err
 }
 
-// trimSpans has each span begin with a sample that still exists.
+// trimSpans has each span begin with a sample that still exists. A copy's may begin sooner, since replicas do not agree on its first sample while it is being thinned.
 func (db *DB) trimSpans() (err error) {
 	v := db.View()
 	defer v.Close()
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
+	sourceOf, floorOf := v.sources(), retention.Classifier(v.retired, v.index().Label)
 	for base, p := range v.spans.table.pages() {
 		for id := range members(base, p.alive.Load()) {
-			if first, _ := p.span(id); first < max(v.deleted, v.retired.Latest()) {
+			switch first, _ := p.span(id); {
+			case first >= max(v.deleted, v.retired.Latest()):
+			case v.turns != nil && sourceOf(id).Sender != "":
+				p.writable(id).first.Store(max(first, v.deleted, floorOf(id)))
+			default:
 				p.writable(id).first.Store(v.firstInBlocks(id))
 			}
 		}

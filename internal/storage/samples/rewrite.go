@@ -21,6 +21,7 @@ type rewrite struct {
 	segments []*index.SegmentFile // with the series' names
 	next     ID                   // is beyond all the series
 	pacer    *pacer
+	thinning thinning // for blocks of one day, and no heads
 }
 
 // write hands the new blocks to files. The caller keeps all the inputs open.
@@ -45,13 +46,22 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		var r Reader
 		r.reset(leased, job.heads, job.mint, math.MaxInt64)
 		present := seriesIn(leased, job.heads, math.MinInt64, math.MaxInt64, job.next)
+		thinner := job.newThinner(present, scratch)
+		if thinner != nil {
+			defer thinner.close()
+			w.thinned = &thinner.times
+		}
 		segments := readSegments(job.segments, &lease)
 		isRetired := retiredIn(w.mainDay, job.retired, segments)
 		for id := range job.pacer.over(index.ByMetric(segments, present)) {
 			if job.live != nil && !job.live.alive(id) || isRetired(id) {
 				continue
 			}
-			if err := cmp.Or(ctx.Err(), r.copyTo(w, id)); err != nil {
+			dropped, err := thinner.drops(id)
+			if err != nil {
+				return err
+			}
+			if err := cmp.Or(ctx.Err(), r.copyTo(w, id, dropped)); err != nil {
 				return err
 			}
 		}

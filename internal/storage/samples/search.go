@@ -360,14 +360,14 @@ func (s *Search) hasSample(ctx context.Context, id ID) bool {
 	if !alive || s.err != nil {
 		return false
 	}
-	// The first and last time of a series, or of a chunk, are samples' times: most windows need no decoding.
+	// The first and last time of a series, or of a chunk, are samples' times, but for a copy's first (see trimSpans): most windows need no decoding.
 	if max(first, r.MinT) > min(last, r.MaxT) {
 		return false
 	}
 	if s.err = r.findHidden(id); s.err != nil {
 		return false
 	}
-	if len(r.hidden) == 0 && (r.inside(first) || r.inside(last) || r.endsInside(id)) {
+	if len(r.hidden) == 0 && (r.inside(first) && s.view.turns == nil || r.inside(last) || r.endsInside(id)) {
 		return true
 	}
 	s.ends.Reset(1, steps.Grid{Start: r.MaxT, Len: 1}, r.MaxT-r.MinT+1, r.MinT, chunk.NeedLatest) // the width may wrap, and then wraps back

@@ -363,7 +363,7 @@ func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
 	}
 	leader := r.readerOf(&m.leader, window.widened(evenBefore, evenAfter))
 	e.Watch(leader.MinT, leader.MaxT)
-	err = leader.Ends(m.leaderIDs, e)
+	err = leader.Ends(m.leaderIDs, e) // which reads no table, or nothing would be watched
 	for _, h := range m.hopefuls {
 		if even, ok := e.LastEven(int(h.nth)); !ok || r.aloneIn(lead{0, h.from, h.until}, m.leaderIDs[h.nth], int(h.place), even, true, window) != window {
 			e.Skip(int(h.nth))

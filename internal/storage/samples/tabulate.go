@@ -131,7 +131,7 @@ func writeCells(ctx context.Context, dir string, of layout, next ID, turns *Turn
 			names = append(names, s)
 		}
 		if w.sourceOf = names.Label(pairs.StoredLabel); turns != nil {
-			w.merger = newTableMerger(of, next, turns)
+			w.merger = &tableMerger{copyReader: newCopyReader(of, next, turns), file: timesOfBlocks(of.blocks)}
 			defer w.merger.close()
 		}
 		defer func() {
@@ -166,6 +166,7 @@ type cellWriter struct {
 	reader  Reader
 	encoder chunk.TableEncoder
 	table   []byte
+	list    tableList
 	// A copy's table also lists where it is even: see stretches.go.
 	sourceOf func(ID) string
 	evenness chunk.Evenness
@@ -202,9 +203,7 @@ func (w *cellWriter) add(ids []ID) error {
 		origin := w.blocks[0].day
 		e := cellEntry{first: uint16((mint - origin) / chunk.CellMillis), last: uint16((maxt - origin) / chunk.CellMillis)}
 		if start := w.Append(nil) / tableUnit; floats && worthTables(mint, maxt) && start <= math.MaxUint32 {
-			var err error
-			w.encoder.Expect(maxt)
-			if e.reach, err = w.encode(id); err != nil {
+			if err := w.encodeAll(id, timeRange{mint, maxt}, &e); err != nil {
 				return err
 			}
 			w.table = append(w.table, make([]byte, -len(w.table)&(tableUnit-1))...)
@@ -217,9 +216,27 @@ func (w *cellWriter) add(ids []ID) error {
 	return w.Err()
 }
 
-// encode sets w.table.
-func (w *cellWriter) encode(id ID) (reach chunk.Reach, err error) {
-	source := pairs.ParseSource(w.sourceOf(id))
+// encodeAll sets w.table, and what the entry says of it, for a series that lives in some times.
+func (w *cellWriter) encodeAll(id ID, life timeRange, e *cellEntry) (err error) {
+	source, terms := pairs.ParseSource(w.sourceOf(id)), []timeRange{life}
+	if w.merger != nil && source.Sender != "" {
+		terms = w.merger.tabledTimes(id, source, life)
+	}
+	if len(terms) == 1 && terms[0] == life {
+		w.encoder.Expect(life.to)
+		e.reach, err = w.encode(id, source, true)
+		return err
+	}
+	e.first |= byTerms
+	e.reach, err = w.encodeTerms(id, source, terms)
+	if len(w.table) > math.MaxUint16*tableUnit-tableUnit {
+		e.reach, w.table = chunk.NoTable, w.table[:0]
+	}
+	return err
+}
+
+// encode sets w.table to that of the reader's window. One of a copy's tables may carry the merged one.
+func (w *cellWriter) encode(id ID, source pairs.Source, mayCarry bool) (reach chunk.Reach, err error) {
 	isCopy := source.Sender != ""
 	w.evenness.Reset(math.MinInt64, math.MaxInt64)
 	err = w.reader.decodeInSlices(id, func(chunk.Chunk) {
@@ -231,7 +248,7 @@ func (w *cellWriter) encode(id ID) (reach chunk.Reach, err error) {
 		return reach, err
 	}
 	var carried []byte
-	if w.merger != nil {
+	if w.merger != nil && mayCarry {
 		carried, err = w.merger.merge(id, source, w.evenness.Found)
 	}
 	w.table = chunk.AppendEvens(w.table, &w.evenness, carried)

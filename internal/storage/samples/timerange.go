@@ -19,6 +19,18 @@ func (i timeRange) cover(other timeRange) timeRange {
 	return timeRange{min(i.from, other.from), max(i.to, other.to)}
 }
 
+// without returns the longer of the two parts that are before and after some other times.
+func (i timeRange) without(other timeRange) timeRange {
+	switch {
+	case !other.overlaps(i):
+	case other.from-i.from > i.to-other.to:
+		i.to = other.from - 1
+	default:
+		i.from = other.to + 1
+	}
+	return i
+}
+
 // widened stops at the ends of time.
 func (i timeRange) widened(before, after int64) timeRange {
 	return timeRange{max(i.from, math.MinInt64+before) - before, min(i.to, math.MaxInt64-after) + after}

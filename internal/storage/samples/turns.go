@@ -19,6 +19,40 @@ type Turns struct {
 	Groups map[pairs.Group]pairs.Turns
 	// ReplicaLabels are the names by which the groups' senders have named themselves, in order.
 	ReplicaLabels []string
+	// Horizon is the time up to which compaction may thin the standbys' copies, or 0. It never falls, and all samples and turns by then are final.
+	Horizon int64
+}
+
+// horizon is Horizon for a t that may be nil.
+func (t *Turns) horizon() int64 {
+	if t == nil {
+		return 0
+	}
+	return t.Horizon
+}
+
+// hasStandby reports whether any group has one in some times.
+func (t *Turns) hasStandby(times timeRange) bool {
+	if t == nil {
+		return false
+	}
+	for _, turns := range t.Groups {
+		if slices.ContainsFunc(turns.During(times.from, times.to), func(turn pairs.Turn) bool { return len(turn.Order) > 1 }) {
+			return true
+		}
+	}
+	return false
+}
+
+// standsBy reports whether a series is the copy of a sender that is a standby in any of some times.
+func (t *Turns) standsBy(source pairs.Source, times timeRange) bool {
+	return source.Sender != "" && !source.StandIn && !times.isEmpty() &&
+		slices.ContainsFunc(t.Of(source.Group).During(times.from, times.to), func(turn pairs.Turn) bool { return slices.Contains(turn.Order[1:], source.Sender) })
+}
+
+// MayThin reports whether compaction may drop a series' sample at some time, or may have. t may be nil.
+func (t *Turns) MayThin(source pairs.Source, at int64) bool {
+	return at <= t.horizon() && t.standsBy(source, timeRange{at, at})
 }
 
 // Of returns one group's turns. t may be nil.
@@ -32,7 +66,12 @@ func (t *Turns) Of(group pairs.Group) pairs.Turns {
 // SetTurns replaces the Turns as part of the current log entry, or of the loaded checkpoint if no entry has begun.
 func (db *DB) SetTurns(t *Turns) {
 	u := db.writer.undo
-	if u.entry.index != 0 {
+	if u.entry.index == 0 || u.turns.Load() == nil {
+		db.writer.cutHorizon = t.horizon()
+	}
+	if u.entry.index == 0 {
+		db.publish(func(l *layout) { l.savedHorizon = t.horizon() })
+	} else {
 		u.list()
 		u.keepTurns()
 	}

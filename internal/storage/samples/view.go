@@ -37,6 +37,7 @@ type layout struct {
 	recent                []*index.Recent      // beside heads
 	erasedAt              uint64               // the log entry of the last Erase since the DB was loaded, or 0
 	purging               bool                 // see DB.Purging
+	savedHorizon          int64                // Turns.Horizon at the last checkpoint
 }
 
 type sharedLayout struct {

@@ -67,20 +67,21 @@ const (
 
 // writer is what only the writer touches.
 type writer struct {
-	spans     *spans
-	head      *head
-	undo      *undoList
-	overdrawn bool  // the head has taken memory that was not there
-	floor     int64 // earlier samples are hidden
-	deleted   int64 // earlier samples are gone, or go with the next flush; at most floor
-	forgotten int64 // series, since the epoch began
-	expired   bool  // something on disk has been deleted since the last cut
-	forgot    bool  // Forget has been called since the last cut
-	cramped   bool  // HeadBytes has been too few for the series, and the log says so
-	reader    Reader
-	ahead     lookahead
-	comparer  native.Comparer
-	fetching  fetching
+	spans      *spans
+	head       *head
+	undo       *undoList
+	overdrawn  bool  // the head has taken memory that was not there
+	floor      int64 // earlier samples are hidden
+	deleted    int64 // earlier samples are gone, or go with the next flush; at most floor
+	forgotten  int64 // series, since the epoch began
+	expired    bool  // something on disk has been deleted since the last cut
+	forgot     bool  // Forget has been called since the last cut
+	cramped    bool  // HeadBytes has been too few for the series, and the log says so
+	cutHorizon int64 // Turns.Horizon at the last cut
+	reader     Reader
+	ahead      lookahead
+	comparer   native.Comparer
+	fetching   fetching
 }
 
 // A value is a float, or a histogram if that is not nil.

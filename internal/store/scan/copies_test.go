@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/prometheus/prometheus/model/labels"
@@ -29,7 +30,7 @@ import (
 )
 
 var (
-	copySeeds     = flag.Uint64("pairs.seeds", 4, "how many stories FuzzCopies begins with")
+	copySeeds     = flag.Uint64("pairs.seeds", 6, "how many stories FuzzCopies begins with")
 	firstCopySeed = flag.Uint64("pairs.first-seed", 0, "the seed of the first of those")
 )
 
@@ -50,6 +51,8 @@ type copyStory struct {
 	*rand.Rand
 	start, end int64
 	stored     [][]promql.Sample // series by series
+	thins      bool              // No sample comes late, so those of the first round are sealed.
+	horizon    int64
 }
 
 // A storySender is down in some times, and spells whole numbers in le with ".0" from a time on.
@@ -61,10 +64,10 @@ type storySender struct {
 
 func (s *copyStory) anyTime() int64 { return s.start + s.Int64N(s.end-s.start) }
 
-func drawCopyStory(rng *rand.Rand) *copyStory {
+func drawCopyStory(rng *rand.Rand, thins bool) *copyStory {
 	const hours, day = 5, 24 * 60 * minute
-	s := &copyStory{Rand: rng, start: 20_000*day - hours*30*minute, end: 20_000*day + hours*30*minute}
-	hasNative := rng.IntN(2) == 0 // which all come late
+	s := &copyStory{Rand: rng, thins: thins, start: 20_000*day - hours*30*minute, end: 20_000*day + hours*30*minute}
+	hasNative := rng.IntN(2) == 0 && !thins // which all come late
 	for _, cluster := range []string{"x", "y"} {
 		var senders []storySender
 		for _, name := range chunktest.Pick(rng, []string{"a"}, []string{"a", "b"}, []string{"a", "b"}, []string{"a", "b", "c"}, []string{"a", "b", "p-shard-1-0"}) {
@@ -279,7 +282,7 @@ func (s *copyStory) store(t *testing.T, db *samples.DB) (rounds [3][]promql.Samp
 	for _, list := range s.stored {
 		lateFrom := s.IntN(len(list))
 		lateTo, lateRound := lateFrom+chunktest.Pick(s.Rand, 0, 0, 0, 0, 1, 30, len(list)), 1+s.IntN(2)
-		if s.IntN(lateOdds) > 0 {
+		if s.IntN(lateOdds) > 0 || s.thins {
 			lateTo = lateFrom
 		}
 		var ts []int64
@@ -302,10 +305,25 @@ func (s *copyStory) store(t *testing.T, db *samples.DB) (rounds [3][]promql.Samp
 			require.NoError(t, builder.Add(list[0].Metric, ts, vs))
 		}
 	}
-	builder.Turns = turnsOf(slices.Concat(rounds[:1+s.IntN(3)]...))
+	if s.thins {
+		s.horizon = pairs.Horizon(builtThrough - s.Int64N(60*minute))
+	}
+	builder.Turns = s.turnsOf(rounds[:1+s.IntN(3)])
 	require.NoError(t, builder.Finish(samples.Checkpoint{}))
 	require.NoError(t, db.Restore(dir))
+	if s.thins {
+		db.SetTurns(builder.Turns)
+		db.Cut(samples.Checkpoint{})
+		require.NoError(t, db.Flush())
+		require.Eventually(t, func() bool { return !db.Thinning() }, time.Minute, time.Millisecond)
+	}
 	return rounds
+}
+
+func (s *copyStory) turnsOf(rounds [][]promql.Sample) *samples.Turns {
+	turns := turnsOf(slices.Concat(rounds...))
+	turns.Horizon = s.horizon
+	return turns
 }
 
 // drawSelector also reports whether it asks for what senders have sent.
@@ -313,6 +331,9 @@ func (s *copyStory) drawSelector() (_ string, asSent bool) {
 	name := chunktest.Pick(s.Rand, "x_total", "x_total", "x_total", "up", "x_bucket", "native", "ALERTS")
 	switch s.IntN(8) {
 	case 0:
+		if s.thins {
+			break
+		}
 		return name + chunktest.Pick(s.Rand, `{__replica__="a"}`, `{__replica__=~"a|b",cluster="x"}`, `{__replica__!=""}`), true
 	case 1:
 		return "x_bucket" + chunktest.Pick(s.Rand, `{le="1"}`, `{le="1.0"}`, `{le!="1"}`, `{le=~"1|2"}`), false
@@ -395,13 +416,13 @@ func (s *copyStory) checkLookUps(t *testing.T, c cluster, merged, sent copyView)
 	require.Equal(t, want, got, "samples of %v", l)
 }
 
-// FuzzCopies holds all ways of reading copies, by stretches, tables, chunks and heads and at a pin, to merging each series whole.
+// FuzzCopies holds all ways of reading copies, by stretches, tables, chunks and heads, at a pin and once thinned, to merging each series whole.
 func FuzzCopies(f *testing.F) {
 	for seed := range *copySeeds {
 		f.Add(*firstCopySeed + seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		story, c := drawCopyStory(rand.New(rand.NewPCG(seed, 3))), newCluster(t, 1, seed)
+		story, c := drawCopyStory(rand.New(rand.NewPCG(seed, 3)), seed%6 >= 4), newCluster(t, 1, seed)
 		c.Limits.BatchPoints = 1 << story.IntN(14)
 		db := c.Shards[0].Samples
 		rounds := story.store(t, db)
@@ -434,7 +455,7 @@ func FuzzCopies(f *testing.F) {
 			if db.BeginEntry(uint64(1 + round)); round > 0 {
 				c.Load(rounds[round])
 			}
-			if db.SetTurns(turnsOf(slices.Concat(rounds[:round+1]...))); story.IntN(2) == 0 {
+			if db.SetTurns(story.turnsOf(rounds[:round+1])); story.IntN(2) == 0 {
 				db.Cut(samples.Checkpoint{})
 				require.NoError(t, db.Flush())
 			}

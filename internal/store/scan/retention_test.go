@@ -25,7 +25,7 @@ func FuzzRetentionOfCopies(f *testing.F) {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, seed uint64) {
-		s, c := drawCopyStory(rand.New(rand.NewPCG(seed, 4))), newCluster(t, 1, seed)
+		s, c := drawCopyStory(rand.New(rand.NewPCG(seed, 4)), false), newCluster(t, 1, seed)
 		c.Uncached = true
 		shard := &c.Shards[0]
 		rounds := s.store(t, shard.Samples)

@@ -18,7 +18,8 @@ import (
 //
 // Running it again after an error ends in the same state and the same
 // refusals, as does running it for a resend: what was stored is then a
-// duplicate, and a duplicate is never refused, however old it has become.
+// duplicate, and a duplicate is never refused, however old it has become,
+// unless it is an HA standby's that may have been thinned.
 //
 // Two kinds of refusal do not last: a sample stops being too new as time passes, and a limit on series
 // gets room again. A delayed copy of a batch could then store a sample for which the client has
@@ -204,7 +205,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			a.changes.note(r.T, true)
 		}
 	case samples.Conflict:
-		return write.Conflict, nil
+		if !a.mayBeThinned(r.T) { // as one that another shard hands over may be
+			return write.Conflict, nil
+		}
 	case samples.Expired:
 		return write.Expired, nil
 	case samples.Unknown: // retention removed the series after the leader had looked up its id
@@ -325,7 +328,7 @@ func (a *entryWriter) closeNames() {
 
 // refuseUnlessStored changes nothing, so a refused sample starts no series.
 func (a *entryWriter) refuseUnlessStored(r *write.Record, reason write.Reason) (write.Reason, error) {
-	if !a.resolve() {
+	if !a.resolve() || a.mayBeThinned(r.T) {
 		return reason, nil
 	}
 	result, err := a.check(r)

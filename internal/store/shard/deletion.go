@@ -134,11 +134,9 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 	if err := add(func(scope *budget.Account) ([]samples.ID, error) { return d.members(view, scope) }); err != nil {
 		return nil, nil, err
 	}
-	reply, body := covered(view, selected, d.MinT, d.MaxT)
-	if reply.Straddler == nil && reply.Series > 0 && view.Turns() != nil {
-		if reply.Straddler, err = partlyCopied(view, selected, setOf(body, next), account); err != nil {
-			return nil, nil, err
-		}
+	reply, body, err := whollyCovered(view, selected, d.MinT, d.MaxT, account)
+	if err != nil {
+		return nil, nil, err
 	}
 	if len(body.Words) > mostDeletedWords {
 		return nil, nil, failure.New(failure.Execution, "the selectors match %d series of shard %d, which are too many to delete at once: narrow them", reply.Series, m.config.Shard)
@@ -171,31 +169,46 @@ func straddler(view *samples.View, id samples.ID, first, last int64) *deletion.S
 	return &deletion.Straddler{Labels: []byte(shown.String()), First: first, Last: last}
 }
 
-// partlyCopied finds a selected series of which one HA sender's copy would be taken and another left. Queries see those as one.
-func partlyCopied(view *samples.View, selected, taken *index.Set, account *budget.Account) (*deletion.Straddler, error) {
+// whollyCovered is covered, but takes no HA sender's copy of a series while it leaves another. Queries see those as one, and a thinned copy is not whole by itself.
+func whollyCovered(view *samples.View, ids *index.Set, mint, maxt int64, account *budget.Account) (*deletion.Reply, *shardpb.Deletion, error) {
+	reply, body := covered(view, ids, mint, maxt)
+	if reply.Series == 0 || view.Turns() == nil {
+		return reply, body, nil
+	}
 	var key []byte
 	identify := func(id samples.ID) identity {
 		key = view.AppendKey(key[:0], id)
 		return identityOf(key)
 	}
-	left := map[identity]samples.ID{}
-	for id, more := selected.Next(0); more; id, more = selected.Next(id + 1) {
+	end := view.Generation().Next
+	taken, left := setOf(body, end), map[identity]samples.ID{}
+	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		if _, _, exists := view.Span(id); exists && !taken.Has(id) {
 			if err := account.Reserve(identityBytes); err != nil {
-				return nil, err
+				return nil, nil, err
 			}
 			left[identify(id)] = id
 		}
 	}
-	delete(left, 0) // of the stand-ins
-	for id, more := taken.Next(0); more && len(left) > 0; id, more = taken.Next(id + 1) {
-		if other, found := left[identify(id)]; found {
-			first, last, _ := view.Span(id)
-			from, to, _ := view.Span(other)
-			return straddler(view, id, min(first, from), max(last, to)), nil
-		}
+	if delete(left, 0); len(left) == 0 { // which is the identity of the stand-ins
+		return reply, body, nil
 	}
-	return nil, nil
+	found := reply.Straddler
+	reply, body = covered(view, index.NewSet(end, func(yield func(samples.ID, uint64) bool) {
+		for id, more := taken.Next(0); more; id, more = taken.Next(id + 1) {
+			other, isPart := left[identify(id)]
+			if !isPart && !yield(id-id%index.WordIDs, 1<<(id%index.WordIDs)) {
+				return
+			}
+			if isPart && found == nil {
+				first, last, _ := view.Span(id)
+				from, to, _ := view.Span(other)
+				found = straddler(view, id, min(first, from), max(last, to))
+			}
+		}
+	}), mint, maxt)
+	reply.Straddler = found
+	return reply, body, nil
 }
 
 // setOf returns those ids of a deletion, which may be nil, that are below end.
@@ -240,7 +253,7 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 	view := a.db.View()
 	defer view.Close()
 	end := view.Generation().Next
-	reply, body := covered(view, setOf(proposed, end), proposed.MinT, proposed.MaxT)
+	reply, body, _ := whollyCovered(view, setOf(proposed, end), proposed.MinT, proposed.MaxT, nil) // Only an account refuses.
 	ids, change := setOf(body, end), Change{MinT: math.MaxInt64, MaxT: math.MinInt64, Backfill: true}
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		first, last, _ := view.Span(id)

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -34,6 +35,7 @@ type haGroups struct {
 	ofTenant map[uint64]int
 	bytes    int64
 	tidiedAt int64 // the seal at the last pass
+	horizon  int64 // see samples.Turns
 
 	turns *samples.Turns // as the DB has them; nil until the shard's first pulse
 }
@@ -170,7 +172,8 @@ func withNames(names []string, of labels.Labels) []string {
 // beginCopies comes before the shard's first pulse and its first copy.
 func (a *entryWriter) beginCopies() {
 	a.reachBack.Store(&reach{floor: a.seal.through})
-	a.groups.turns, a.groups.tidiedAt = &samples.Turns{}, a.seal.through
+	a.groups.horizon, a.groups.tidiedAt = pairs.Horizon(a.seal.through), a.seal.through
+	a.groups.turns = &samples.Turns{Horizon: a.groups.horizon}
 	a.db.SetTurns(a.groups.turns)
 	a.limiter.hasCopies = true
 	a.makeRoom()
@@ -179,7 +182,7 @@ func (a *entryWriter) beginCopies() {
 // showTurns gives reads the turns of some groups, which may be gone.
 func (m *Machine) showTurns(replicaLabels []string, changed []pairs.Group) {
 	g := &m.groups
-	next := &samples.Turns{Groups: make(map[pairs.Group]pairs.Turns, len(g.byID)), ReplicaLabels: replicaLabels}
+	next := &samples.Turns{Groups: make(map[pairs.Group]pairs.Turns, len(g.byID)), ReplicaLabels: replicaLabels, Horizon: g.horizon}
 	maps.Copy(next.Groups, g.turns.Groups)
 	for _, id := range changed {
 		if group := g.byID[id]; group != nil {
@@ -192,7 +195,7 @@ func (m *Machine) showTurns(replicaLabels []string, changed []pairs.Group) {
 	m.db.SetTurns(next)
 }
 
-// tidyGroups drops sealed pulses, expired turns, and the groups that have nothing left. No read can tell.
+// tidyGroups drops sealed pulses, expired turns, and the groups that have nothing left, and moves the horizon. No merged read can tell.
 func (m *Machine) tidyGroups() {
 	g := &m.groups
 	if g.turns == nil || m.seal.through < g.tidiedAt+tidyMillis {
@@ -215,9 +218,17 @@ func (m *Machine) tidyGroups() {
 			changed = append(changed, id)
 		}
 	}
-	if len(changed) > 0 {
+	if m.settings.HAHistory != settings.KeepAll {
+		g.horizon = max(g.horizon, pairs.Horizon(m.seal.through))
+	}
+	if len(changed) > 0 || g.horizon != g.turns.Horizon {
 		m.showTurns(g.turns.ReplicaLabels, changed)
 	}
+}
+
+// mayBeThinned reports whether some replicas may have dropped what the current record's series has at a time. None may then ask its DB about that.
+func (a *entryWriter) mayBeThinned(t int64) bool {
+	return a.groups.turns != nil && t <= a.groups.horizon && a.groups.turns.MayThin(pairs.ParseSource(samples.KeyValue(a.currentKey(), pairs.StoredLabel)), t)
 }
 
 func (g *haGroups) add(id pairs.Group, group *haGroup) {
@@ -259,7 +270,7 @@ func (turnsPart) save(m *Machine, s *shardpb.State) {
 	if g.turns == nil {
 		return
 	}
-	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels}
+	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels, Horizon: g.horizon}
 	for _, id := range slices.Sorted(maps.Keys(g.byID)) {
 		group := g.byID[id]
 		s.Copies.Groups = append(s.Copies.Groups, &shardpb.HAGroup{Id: uint64(id), Tenant: group.tenant, HeardAt: group.heardAt, Ledger: group.State()})
@@ -281,7 +292,7 @@ func (p turnsPart) load(m *Machine, s *shardpb.State) error {
 	}
 	m.reachBack.Store(&reach{floor: s.Copies.Floor})
 	m.limiter.hasCopies = true
-	g.turns, g.tidiedAt = &samples.Turns{}, s.Copies.TidiedAt
+	g.turns, g.tidiedAt, g.horizon = &samples.Turns{}, s.Copies.TidiedAt, s.Copies.Horizon
 	m.showTurns(s.Copies.ReplicaLabels, slices.Collect(maps.Keys(g.byID)))
 	return nil
 }

@@ -247,3 +247,19 @@ func TestReplicasAgreeOnTurnsAndCopies(t *testing.T) {
 	}
 	require.NotZero(t, l.limitedAt)
 }
+
+// What is left of a thinned copy would otherwise show, and differ between replicas.
+func TestADeletionKeepsAllCopiesIfOneHasJustBeenWrittenTo(t *testing.T) {
+	l := newestLeader(t)
+	l.scrape("m", minute, senderA, senderB)
+	l.scrape("other", 5*second, senderA)
+	_, entry := l.deletionOf("m|other", math.MinInt64, l.now-1, math.MaxUint32)
+	require.Empty(t, l.send(senderB, float("m", l.now, 1)))
+	deleted := l.commit(entry).deleted
+	require.EqualValues(t, 1, deleted.Series)
+	require.NotNil(t, deleted.Straddler)
+
+	surveyed, entry := l.deletionOf("m", math.MinInt64, l.now-1, math.MaxUint32)
+	require.NotNil(t, surveyed.Straddler)
+	require.Zero(t, l.commit(entry).deleted.GetSeries())
+}

@@ -48,6 +48,7 @@ type Settings struct {
 	LongestInPolicyNanos int64                  `protobuf:"varint,41,opt,name=longest_in_policy_nanos,json=longestInPolicyNanos,proto3" json:"longest_in_policy_nanos,omitempty"` // likewise
 	Cuts                 []byte                 `protobuf:"bytes,42,opt,name=cuts,proto3" json:"cuts,omitempty"`                                                                  // likewise: a fanout.retention.Horizons
 	CutsAfter            int64                  `protobuf:"varint,43,opt,name=cuts_after,json=cutsAfter,proto3" json:"cuts_after,omitempty"`                                      // likewise
+	HaHistory            int64                  `protobuf:"varint,60,opt,name=ha_history,json=haHistory,proto3" json:"ha_history,omitempty"`                                      // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -250,6 +251,13 @@ func (x *Settings) GetCutsAfter() int64 {
 	return 0
 }
 
+func (x *Settings) GetHaHistory() int64 {
+	if x != nil {
+		return x.HaHistory
+	}
+	return 0
+}
+
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -402,7 +410,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\x99\a\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xb8\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -432,7 +440,9 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\x17longest_in_policy_nanos\x18) \x01(\x03R\x14longestInPolicyNanos\x12\x12\n" +
 	"\x04cuts\x18* \x01(\fR\x04cuts\x12\x1d\n" +
 	"\n" +
-	"cuts_after\x18+ \x01(\x03R\tcutsAfter\"9\n" +
+	"cuts_after\x18+ \x01(\x03R\tcutsAfter\x12\x1d\n" +
+	"\n" +
+	"ha_history\x18< \x01(\x03R\thaHistory\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +

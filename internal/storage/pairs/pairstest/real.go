@@ -1,6 +1,7 @@
 package pairstest
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -53,4 +54,21 @@ type Past map[pairs.Source]History
 func (p Past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found bool) {
 	s := p[of].Last(maxt)
 	return s.T, s.Ends(), s.T != never && s.T >= mint
+}
+
+// Thin returns the copies without the samples that the real thinner finds spare in [mint, maxt], or those of them that it is told to drop.
+func Thin(copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Group]pairs.Turns, mint, maxt int64, drops func(pairs.Source, Sample) bool) map[pairs.Source]History {
+	known, thinned := map[pairs.Source]History{}, maps.Clone(copies)
+	for source, own := range copies {
+		known[source] = own.Within(mint, maxt)
+	}
+	stored := store(known, turns)
+	for place, c := range stored {
+		for _, hole := range new(pairs.Thinner).Holes(nil, stored, place, kind, mint, maxt) {
+			thinned[c.Source] = slices.DeleteFunc(slices.Clone(thinned[c.Source]), func(s Sample) bool {
+				return hole.After < s.T && s.T < hole.Before && drops(c.Source, s)
+			})
+		}
+	}
+	return thinned
 }

@@ -190,7 +190,11 @@ func (m *merge) look(t int64) (again int64) {
 		if t-h.last.T < lookback {
 			wait = max(wait, patience, 3*h.pace()/2)
 		}
-		if h.reader != m.plain { // By then a successor has lasted, or the takeover has come.
+		isLed := h.reader == m.plain && i > 0 && t-order[0].last.T <= max(patience, 3*order[0].pace()/2) // A leader that is on time keeps the others waiting then too.
+		if isLed {
+			wait = max(wait, 3*order[0].pace()/2)
+		}
+		if h.reader != m.plain || isLed { // By then a successor has lasted, or the takeover has come.
 			overdue = r.last.T + wait + r.step()/2 + delivery
 		}
 		hasLasted := t-r.lasted < lookback

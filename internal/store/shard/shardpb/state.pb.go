@@ -1665,6 +1665,7 @@ type Copies struct {
 	TidiedAt      int64                  `protobuf:"varint,2,opt,name=tidied_at,json=tidiedAt,proto3" json:"tidied_at,omitempty"`
 	ReplicaLabels []string               `protobuf:"bytes,3,rep,name=replica_labels,json=replicaLabels,proto3" json:"replica_labels,omitempty"`
 	Groups        []*HAGroup             `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
+	Horizon       int64                  `protobuf:"varint,10,opt,name=horizon,proto3" json:"horizon,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1725,6 +1726,13 @@ func (x *Copies) GetGroups() []*HAGroup {
 		return x.Groups
 	}
 	return nil
+}
+
+func (x *Copies) GetHorizon() int64 {
+	if x != nil {
+		return x.Horizon
+	}
+	return 0
 }
 
 type HAGroup struct {
@@ -1947,12 +1955,14 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
 	"\aLineage\x12)\n" +
 	"\x03now\x18\x01 \x01(\v2\x17.fanout.shard.NumberingR\x03now\x12/\n" +
-	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recent\"\x91\x01\n" +
+	"\x06recent\x18\x02 \x03(\v2\x17.fanout.shard.NumberingR\x06recent\"\xab\x01\n" +
 	"\x06Copies\x12\x14\n" +
 	"\x05floor\x18\x01 \x01(\x03R\x05floor\x12\x1b\n" +
 	"\ttidied_at\x18\x02 \x01(\x03R\btidiedAt\x12%\n" +
 	"\x0ereplica_labels\x18\x03 \x03(\tR\rreplicaLabels\x12-\n" +
-	"\x06groups\x18\x04 \x03(\v2\x15.fanout.shard.HAGroupR\x06groups\"z\n" +
+	"\x06groups\x18\x04 \x03(\v2\x15.fanout.shard.HAGroupR\x06groups\x12\x18\n" +
+	"\ahorizon\x18\n" +
+	" \x01(\x03R\ahorizon\"z\n" +
 	"\aHAGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06tenant\x18\x02 \x01(\x06R\x06tenant\x12\x19\n" +
