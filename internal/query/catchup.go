@@ -1,12 +1,18 @@
 package query
 
 import (
+	"cmp"
+	"context"
 	"sync"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
+	"github.com/fanoutdb/fanout/internal/query/dispatch"
 )
 
 // A client's read first catches up with the stores (feed.Watcher.CatchUp), and takes no cached step that lacks
@@ -20,8 +26,10 @@ const (
 	storeShare = 12
 	// catchUpBurst is how far their cost may run ahead of that share.
 	catchUpBurst = time.Second
-	// A round is taken to cost pollPrice for each shard, and at least leastPrice. Reads add what they compute for the cache.
-	pollPrice, leastPrice = 50 * time.Microsecond, 500 * time.Microsecond
+	// A round is taken to cost pollPrice for each shard that it polls, viewPrice for each other, and at least leastPrice. Reads add what they compute for the cache.
+	pollPrice, viewPrice, leastPrice = 50 * time.Microsecond, 2 * time.Microsecond, 500 * time.Microsecond
+	// From largeCluster shards on, to ask them all costs many times what a small read does.
+	largeCluster = 100
 )
 
 // A tally is a leaky bucket of what reads have cost. Those that did not catch up count too, so
@@ -63,9 +71,30 @@ func (t *tally) addRound(price time.Duration) bool {
 	return t.add(price)
 }
 
-// affordsCatchUp counts one more read.
-func (n *Node) affordsCatchUp() bool {
-	return n.spent.addRound(max(pollPrice*time.Duration(len(n.topology.Load().Shards)), leastPrice)) && !n.pressed()
+// catchUpIfAffordable counts one more read. In a large cluster, a query of few shards catches up only with those.
+// One whose series no shard is known to have needs them all, since it may be for a job that has just begun. p may be nil.
+func (n *Node) catchUpIfAffordable(ctx context.Context, p *plan.Plan, tenants tenant.Scope) feed.Mark {
+	var only topology.ShardSet
+	if p != nil && n.isLarge() {
+		view := n.View()
+		read := dispatch.Read{Dispatcher: n.dispatcher, Tenants: tenants, View: view, Pin: view.LastPin()}
+		if matching := read.Matching(p.Selects()); scatter.IsNarrow(matching.Len(), view.Layout.Len()) {
+			only = matching
+		}
+	}
+	if !n.affordsCatchUp(only.Len()) {
+		return feed.Mark{}
+	}
+	return n.CatchUpWith(ctx, only)
 }
+
+// affordsCatchUp takes the number of shards to poll, or 0 for all.
+func (n *Node) affordsCatchUp(polled int) bool {
+	all := len(n.topology.Load().Shards)
+	polled = cmp.Or(polled, all)
+	return n.spent.addRound(max(pollPrice*time.Duration(polled)+viewPrice*time.Duration(all-polled), leastPrice)) && !n.pressed()
+}
+
+func (n *Node) isLarge() bool { return n.Layout().Len() >= largeCluster }
 
 func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }

@@ -182,9 +182,9 @@ func TestLookUpsMakeANodeBusyToo(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		read, err := n.Begin(t.Context(), 0, time.Now().UnixMilli(), Options{}, nil)
 		require.NoError(t, err)
-		require.True(t, n.affordsCatchUp())
+		require.True(t, n.affordsCatchUp(0))
 		read.Record(dispatch.Stage{Work: dispatch.Work{CPUSeconds: 2}})
-		require.False(t, n.affordsCatchUp())
+		require.False(t, n.affordsCatchUp(0))
 	})
 }
 
@@ -223,7 +223,7 @@ func TestOnlyClientsOfANodeWithRoomToSpareCatchUp(t *testing.T) {
 		afforded := func(rate int, price time.Duration) float64 {
 			count := 0
 			for i := range 70 * rate {
-				if n.affordsCatchUp() && i >= 60*rate {
+				if n.affordsCatchUp(0) && i >= 60*rate {
 					count++
 				}
 				n.spent.add(price)

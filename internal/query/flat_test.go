@@ -52,3 +52,33 @@ func TestCostOfASmallJobsQuery(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallJobsQueryCatchesUpOnlyWithItsShardsOfALargeCluster(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		n := startSplitNode(t, storetest.StartPlacing(t, largeCluster+2, placement.Windows))
+		at := time.Now().Add(-time.Second)
+		write := func(job string, i int) {
+			require.Equal(t, http.StatusNoContent, n.send(n.router.ServeWrite, job, "a", i, at))
+		}
+		ask := func(selector string, o Options, want int) (caughtUpWithAll bool) {
+			text := fmt.Sprintf("count(%s) == %d", selector, want)
+			result, err := n.Query(t.Context(), Request{Text: text, Start: at.UnixMilli(), End: at.UnixMilli(), Options: o}, nil)
+			require.NoError(t, err)
+			require.Len(t, result.Value, 1, text)
+			return result.Stats.CaughtUp
+		}
+		const first = 48 // which are on all shards of the window
+		for i := range first {
+			write("small", i)
+		}
+		time.Sleep(time.Second)
+		for i := first; i < first+4; i++ {
+			write("small", i)
+			require.False(t, ask(`m{job="small"}`, Options{NoStore: i%2 == 0}, i+1))
+		}
+		write("new", 0)
+		require.True(t, ask(`m{job="new"}`, Options{}, 1), "no shard was known to have it")
+		write("newer", 0)
+		require.True(t, ask(`m{job=~"small|new.*"}`, Options{Strong: true}, first+6))
+	})
+}

@@ -376,7 +376,7 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, how pinning
 		r.End = r.Start
 	}
 	mint, maxt := p.Window()
-	read, err := n.begin(ctx, mint, maxt, r.End, r.Options, how, account)
+	read, err := n.begin(ctx, p, mint, maxt, r.End, r.Options, how, account)
 	if err != nil {
 		return nil, err
 	}
@@ -445,20 +445,25 @@ func (n *Node) PurgeCache(deletedAt int64) bool { return n.cache.Purge(deletedAt
 // Begin starts a read of the samples in [mint, maxt] that is not a query: a
 // look-up of series or labels, or a remote read.
 func (n *Node) Begin(ctx context.Context, mint, maxt int64, o Options, account *budget.Account) (*dispatch.Read, error) {
-	read, err := n.begin(ctx, mint, maxt, maxt, o, pinning{}, account)
+	read, err := n.begin(ctx, nil, mint, maxt, maxt, o, pinning{}, account)
 	if err == nil {
 		read.Unrelated = true
 	}
 	return read, err
 }
 
-func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how pinning, account *budget.Account) (*dispatch.Read, error) {
+// begin takes the plan of a query, or nil.
+func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o Options, how pinning, account *budget.Account) (*dispatch.Read, error) {
 	if n.config.HasTenants && o.Tenants.IsZero() {
 		return nil, failure.New(failure.Internal, "a read does not say whose series it is for")
 	}
 	var mark feed.Mark
-	if !o.Strong && (how.pollsFirst() || how.tried == 0 && !o.Rule && !o.Renewal && n.affordsCatchUp()) {
+	switch {
+	case o.Strong:
+	case how.pollsFirst():
 		mark = n.CatchUp(ctx)
+	case how.tried == 0 && !o.Rule && !o.Renewal:
+		mark = n.catchUpIfAffordable(ctx, p, o.Tenants)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
 	if err != nil {
@@ -476,7 +481,7 @@ func (n *Node) begin(ctx context.Context, mint, maxt, end int64, o Options, how 
 		read.Spend = func(price time.Duration) { n.spent.add(price) }
 	}
 	switch {
-	case o.Strong && o.Rule:
+	case o.Strong && (o.Rule || n.isLarge()):
 		err = n.shareReadIndexes(ctx, read)
 	case o.Strong:
 		err = read.GetReadIndexes(ctx, n.Follows)

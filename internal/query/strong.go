@@ -11,7 +11,7 @@ import (
 
 // Every query of a rule is a strong read, and hundreds are due together. So they share the rounds in which
 // the shards' leaders are asked for their read indexes. One round runs at a time, and a read
-// takes the result of the first round that begins after the read has arrived.
+// takes the result of the first round that begins after the read has arrived. In a large cluster, clients' strong reads share them too.
 //
 // Only the reads of one round have one pin, and so can be fused. Those that linger therefore have rounds of their
 // own, which begin once no read has joined for that long.

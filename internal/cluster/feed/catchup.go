@@ -16,6 +16,9 @@ import (
 // once, and again until a quorum of each shard has the last write that any of them had begun to apply.
 // Its pin then has that write, and it can spare any one store.
 //
+// A read that needs few shards of a large cluster may catch up with just those. It then lacks only series that have
+// begun on other shards since their last reports.
+//
 // No read fails for that. A replica that is away or slow is left out. Without a quorum, reads go by the last reports.
 const (
 	quorum = topology.Replicas/2 + 1
@@ -32,18 +35,23 @@ type Mark struct {
 	// Watermark is that of the pin after the round.
 	Watermark Watermark
 	// Whole says that the pin has all writes that were acknowledged, or could be seen on any store, before the round. If not, it lacks
-	// only what no store in reach had begun to apply, or what a leader that is away has not yet told a quorum of.
+	// only what no store in reach had begun to apply, or what a leader that is away has not yet told a quorum of, or what is on shards that it left out.
 	Whole bool
 }
 
 // A round catches up for all who came before it began.
 type round struct {
+	all  bool // or else it is only for some shards
+	only topology.ShardSet
 	done chan struct{} // closed once mark is set
 	mark Mark
 }
 
 // CatchUp returns the mark of a round that began after the call.
-func (w *Watcher) CatchUp(ctx context.Context) Mark {
+func (w *Watcher) CatchUp(ctx context.Context) Mark { return w.CatchUpWith(ctx, topology.ShardSet{}) }
+
+// CatchUpWith is CatchUp for only some shards, unless there are none.
+func (w *Watcher) CatchUpWith(ctx context.Context, shards topology.ShardSet) Mark {
 	w.mu.Lock()
 	r := w.nextRound
 	if r == nil {
@@ -51,6 +59,8 @@ func (w *Watcher) CatchUp(ctx context.Context) Mark {
 		w.nextRound = r
 		w.rounds <- r // It has room, since the last one has been taken.
 	}
+	r.all = r.all || shards.Len() == 0
+	r.only.Union(shards)
 	w.mu.Unlock()
 	select {
 	case <-r.done:
@@ -75,7 +85,7 @@ func (w *Watcher) runRounds() {
 			w.mu.Lock()
 			w.nextRound = nil
 			w.mu.Unlock()
-			r.mark = w.catchUp()
+			r.mark = w.catchUp(r)
 			close(r.done)
 		case <-w.ctx.Done():
 			return
@@ -96,17 +106,30 @@ func (v *View) whole() bool {
 // hasFitQuorum takes holders that are sorted best first.
 func hasFitQuorum(holders []Holder) bool { return len(holders) >= quorum && holders[quorum-1].Fit }
 
+// storesOf returns those that a round polls. The caller holds mu.
+func (w *Watcher) storesOf(r *round) (stores []*store) {
+	if r.all {
+		return w.stores
+	}
+	for _, s := range w.stores {
+		if slices.ContainsFunc(s.placed, r.only.Has) || slices.ContainsFunc(s.replicas, func(held Replica) bool { return r.only.Has(held.Shard) }) {
+			stores = append(stores, s)
+		}
+	}
+	return stores
+}
+
 // catchUp is one round.
-func (w *Watcher) catchUp() Mark {
+func (w *Watcher) catchUp(r *round) Mark {
 	ctx, cancel := context.WithTimeout(w.ctx, catchUpWithin)
 	defer cancel()
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.wake()
 	generation := w.generation
-	heard := w.pollAll(ctx)
+	heard := w.pollAll(ctx, w.storesOf(r))
 	w.view = w.build(monotonic.Now())
-	whole := w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
+	whole := r.all && w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := ofEachShard(w.shards, func(r *shardRecord) Progress { return r.best })
 	applied, led := w.appliedBy(heard)
 	polled := w.view
@@ -139,7 +162,7 @@ func (w *Watcher) catchUp() Mark {
 		return Mark{}
 	}
 	for shard := range pin.Layout.All() {
-		if applied[shard] == 0 {
+		if applied[shard] == 0 && (r.all || r.only.Has(shard)) {
 			return Mark{}
 		}
 		whole = whole && pin.Shards[shard].Index >= furthest[shard].Written
@@ -166,12 +189,12 @@ func (w *Watcher) appliedBy(stores []*store) (applied []uint64, led []bool) {
 	return applied, led
 }
 
-// pollAll returns the stores that have had a poll, from start to end, in time. It lets go of w.mu meanwhile.
+// pollAll returns those of some stores that have had a poll, from start to end, in time. It lets go of w.mu meanwhile.
 // A store that was late for one round, or still owes a report, is waited for only if the others are too few.
-func (w *Watcher) pollAll(ctx context.Context) (heard []*store) {
-	polled, prompt := make(chan *store, len(w.stores)), map[*store]bool{}
+func (w *Watcher) pollAll(ctx context.Context, stores []*store) (heard []*store) {
+	polled, prompt := make(chan *store, len(stores)), map[*store]bool{}
 	asked, now := 0, monotonic.Now()
-	for _, s := range w.stores {
+	for _, s := range stores {
 		owed := now.Sub(cmp.Or(s.askedAt, now))
 		if s.problem != nil || owed >= catchUpWithin {
 			continue
@@ -182,8 +205,8 @@ func (w *Watcher) pollAll(ctx context.Context) (heard []*store) {
 			prompt[s] = true
 		}
 	}
-	zone := len(w.stores) / topology.Replicas
-	enough := min(len(w.stores)-zone, asked)
+	zone := len(stores) / topology.Replicas
+	enough := min(len(stores)-zone, asked)
 	w.mu.Unlock()
 	var late <-chan time.Time
 	for waiting := true; waiting && (len(heard) < enough || len(prompt) > 0); {

@@ -151,6 +151,9 @@ func (v *View) Pin(d Demand) *Pin {
 	return v.LowestPin(d)
 }
 
+// LastPin returns the view's own pin, whatever a read may demand. It is for guessing which shards a read will ask.
+func (v *View) LastPin() *Pin { return v.pin }
+
 // LowestPin is Pin for a read that may have to use any replica which meets its demand, however far that one lags.
 func (v *View) LowestPin(d Demand) *Pin {
 	now := monotonic.Now()

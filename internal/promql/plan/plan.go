@@ -196,6 +196,17 @@ func prepare(text string, s Span, o Options) (parser.Expr, error) {
 // Window returns the times of all the samples that the query can read.
 func (p *Plan) Window() (mint, maxt int64) { return p.mint, p.maxt }
 
+// Selects returns all of the query's selectors, with its window.
+func (p *Plan) Selects() Lookup {
+	l := Lookup{MinT: p.mint, MaxT: p.maxt}
+	for _, n := range p.nodes {
+		if n.Kind == Scan {
+			l.Matchers = append(l.Matchers, n.Selector.LabelMatchers)
+		}
+	}
+	return l
+}
+
 // HasSubquery reports whether the query has a subquery anywhere.
 func (p *Plan) HasSubquery() bool { return p.Root.hasSubquery() }
 
