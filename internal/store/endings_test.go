@@ -3,6 +3,7 @@ package store_test
 import (
 	"math"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
 func (c *placed) stopStores(stores ...int) {
@@ -156,4 +158,22 @@ func TestAShardNoticesThatItsDisksAreFromBeforeASplitAndItsChildsDeletion(t *tes
 func (c *placed) placeOf(key []byte) topology.Hash {
 	row, _ := c.owner(0).Table().Row(apiKey)
 	return row.Newest().Place(samples.PlacedOf(key).Hash)
+}
+
+func TestReadsWaitWhileReadyStoresAskWhetherTheyHaveGoneBack(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startHashed(t)
+		c.beginWindows()
+		c.node.settle()
+		for _, stores := range [][]int{lowStores, highStores, {0, 1, 2, 3, 4, 5}} {
+			c.stopStores(stores...)
+			time.Sleep(3 * time.Second)
+			c.startOn(nil, stores...)
+			for slices.ContainsFunc(c.Stores, func(s *storetest.Store) bool { return s.Ready() != nil }) {
+				time.Sleep(time.Millisecond)
+			}
+			_, _, err := c.node.feed.Cover(t.Context(), math.MinInt64, longAgo, longAgo)
+			require.NoError(t, err)
+		}
+	})
 }

@@ -249,7 +249,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Applied, report.Written, report.Summary = status.Applied, r.Written(), r.Summary().VersionAt(status.Applied)
 		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
 		report.ClockTrusted, report.DeletedAt, report.HAPending = r.ClockTrusted(), r.DeletedAt(), r.HAPending()
-		report.HasRows, report.GoneBack = r.Settings().HasRows, status.GoneBack
+		report.HasRows, report.GoneBack, report.Unconfirmed = r.Settings().HasRows, status.GoneBack, status.Serving && status.Unconfirmed
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

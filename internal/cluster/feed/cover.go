@@ -122,7 +122,8 @@ func (w *Watcher) lostIn(v *View, since, now time.Time) (lost []int) {
 }
 
 // reviewRejoins tells a view that is being built which shards have just begun to compare their series with the others'.
-// Each that was ever restored or recovered does that when windows begin, and so in the midst of use.
+// Each that was ever restored or recovered does that when windows begin, and so in the midst of use. One whose replicas have all
+// restarted only asks whether it must, but its stores are ready a moment before that.
 func (w *Watcher) reviewRejoins(v *View, now time.Time) {
 	for shard, holders := range v.All() {
 		record := &w.shards[shard]

@@ -116,6 +116,8 @@ type Replica struct {
 	// HasRows is that of those settings. GoneBack says that the shard has been restored or recovered, and has not compared its
 	// series with the others' since. It does that, and stops serving meanwhile, only once it knows of rows.
 	HasRows, GoneBack bool
+	// Unconfirmed says that it would serve, but all of the shard's replicas have restarted, and it has yet to ask whether it has gone back.
+	Unconfirmed bool
 	// Gap is the downtime, in ms, that the shard leaves out of its samples' age until an operator
 	// confirms it. GapEnd is the stamp at which the downtime ended.
 	Gap, GapEnd int64

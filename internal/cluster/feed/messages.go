@@ -101,7 +101,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		Shard: uint32(r.Shard), Leader: r.Leader, History: r.History, Root: r.Root, Ancestors: []byte(r.Ancestors),
 		Problem: []byte(r.Problem), Risk: []byte(r.Risk), SyncMillis: r.SyncTime.Milliseconds(), Stalls: r.Stalls, Stuck: r.Stuck,
 		HaPending: r.HAPending, ClockTrusted: r.ClockTrusted, SettingsVersion: r.SettingsVersion, Gap: r.Gap, GapEnd: r.GapEnd, Children: uint32(r.Children), Summary: r.Summary,
-		HasRows: r.HasRows, GoneBack: r.GoneBack,
+		HasRows: r.HasRows, GoneBack: r.GoneBack, Unconfirmed: r.Unconfirmed,
 		Progress: &feedpb.Progress{
 			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Hindsight: r.Hindsight, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
 			HiddenBefore: r.HiddenBefore, LacksBefore: r.LacksBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
@@ -140,7 +140,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		Shard: int(m.Shard), Leader: m.Leader, History: m.History, Root: m.Root, Ancestors: string(m.Ancestors),
 		Problem: string(m.Problem), Risk: string(m.Risk), SyncTime: time.Duration(m.SyncMillis) * time.Millisecond, Stalls: m.Stalls, Stuck: m.Stuck,
 		HAPending: m.HaPending, ClockTrusted: m.ClockTrusted, SettingsVersion: m.SettingsVersion, Gap: m.Gap, GapEnd: m.GapEnd, Children: int(m.Children), Summary: m.Summary,
-		HasRows: m.HasRows, GoneBack: m.GoneBack,
+		HasRows: m.HasRows, GoneBack: m.GoneBack, Unconfirmed: m.Unconfirmed,
 		Progress: Progress{
 			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Hindsight: p.Hindsight, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
 			HiddenBefore: p.HiddenBefore, LacksBefore: p.LacksBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,

@@ -91,7 +91,7 @@ type Holder struct {
 
 	leads          bool
 	outvoted       bool
-	rejoins        bool // its store is alive, and it has yet to compare its series with the other shards'
+	rejoins        bool // its store is alive, and it has yet to compare its series or its progress with the other shards'
 	doubted        bool // see Watcher.Doubts
 	rank           uint64
 	leased         time.Time        // Progress counts until then
@@ -211,7 +211,7 @@ func (w *Watcher) build(now time.Time) *View {
 			h.summary = w.shards[r.Shard].summaries.get(r.Summary)
 			h.Foreign = r.outvoted || r.strays
 			h.doubted = h.Foreign || r.unproven || w.awaits(s)
-			h.rejoins = alive && r.GoneBack && hasRows()
+			h.rejoins = alive && (r.Unconfirmed || r.GoneBack && hasRows())
 			if r.GoneBack && r.Serving && hasRows() {
 				h.Progress, h.Foreign, h.replicaProblem = Progress{}, true, unheardOfRows
 			}

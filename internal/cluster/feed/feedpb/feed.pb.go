@@ -335,6 +335,7 @@ type Replica struct {
 	HaPending       bool                   `protobuf:"varint,30,opt,name=ha_pending,json=haPending,proto3" json:"ha_pending,omitempty"`
 	HasRows         bool                   `protobuf:"varint,31,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
 	GoneBack        bool                   `protobuf:"varint,32,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"`
+	Unconfirmed     bool                   `protobuf:"varint,39,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -540,6 +541,13 @@ func (x *Replica) GetHasRows() bool {
 func (x *Replica) GetGoneBack() bool {
 	if x != nil {
 		return x.GoneBack
+	}
+	return false
+}
+
+func (x *Replica) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
 	}
 	return false
 }
@@ -1275,7 +1283,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x04naps\x18\x0f \x01(\bR\x04naps\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xfd\x05\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9f\x06\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1305,7 +1313,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
 	"ha_pending\x18\x1e \x01(\bR\thaPending\x12\x19\n" +
 	"\bhas_rows\x18\x1f \x01(\bR\ahasRows\x12\x1b\n" +
-	"\tgone_back\x18  \x01(\bR\bgoneBack\"\x8b\x01\n" +
+	"\tgone_back\x18  \x01(\bR\bgoneBack\x12 \n" +
+	"\vunconfirmed\x18' \x01(\bR\vunconfirmed\"\x8b\x01\n" +
 	"\x05Birth\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
