@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kingpin/v2"
 
+	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/shm"
 	"github.com/fanoutdb/fanout/internal/base/typed"
@@ -63,6 +64,7 @@ type queryFlags struct {
 	spoolLimit       size
 	limits           budget.Limits
 	clientHeader     string
+	overridesPath    string
 	ha               ingest.HALabels
 	haSites          []string
 	cancel, rulesAPI bool
@@ -83,6 +85,7 @@ func (f *queryFlags) add(cmd flagger) {
 	cmd.Flag("slow-query", "Log queries that take this long; 0 for none.").Default("5s").SetValue(duration{&f.slow, 0})
 	cmd.Flag("lookback-delta", "How far back a selector looks for a sample.").Default("5m").SetValue(duration{&f.plan.Lookback, time.Millisecond})
 	f.addLimits(cmd)
+	cmd.Flag(overrides.Flag, "A file with each tenant's limits, retention, relabelling and blocked queries, as Mimir's overrides. It is read again every 10s.").PlaceHolder("FILE").SetValue(optional(&f.overridesPath, typed.Path))
 	f.addRules(cmd)
 	cmd.Flag("client-header", "The header that names a client, for fair shares. Without it, X-Dashboard-Uid, the HTTP user or the address does.").Default("X-Grafana-User").SetValue(optional(&f.clientHeader, typed.HeaderName))
 	cmd.Flag("ha-replica-label", "The labels that tell the senders of an HA group apart, with commas between them. Queries see the group as one sender, without that label.").Default(ingest.DefaultReplicaLabels).StringVar(&f.replicaLabels)

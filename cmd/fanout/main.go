@@ -39,6 +39,7 @@ var commands = []struct {
 	{"ha", "List the HA groups, with their elected and standby senders.", haCommand},
 	{"tenants", "List the tenants, with their series, samples and queries.", tenantsCommand},
 	{"settings", "Show or change the cluster's retention, late window and limits on series, or a tenant's limits.", settingsCommand},
+	{"overrides", "Check a file for --runtime-config.file, and show it as it is understood.", overridesCommand},
 	{"upgrade", "Show each node's build and cluster version, or finish an upgrade.", upgradeCommand},
 	{"ask", "Run a query, and show its answer and its cost.", askCommand},
 	{"explain", "Show how a query would run.", explainCommand},

@@ -6,11 +6,15 @@ import (
 	"net/url"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"github.com/fanoutdb/fanout/internal/api"
+	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/api/web"
 	"github.com/fanoutdb/fanout/internal/base/fdtable"
@@ -88,11 +92,27 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		return nil, err
 	}
 	memoryPath := filepath.Join(n.data, feed.MemoryFile)
+	var started atomic.Pointer[query.Node] // The file is read first, so that nothing is served without it.
+	overridden, err := overrides.Open(overrides.Config{
+		Path: f.overridesPath, CopyPath: filepath.Join(n.data, "overrides.yaml"), HasTenants: f.access.HasTenants, Bytes: int64(n.memory) / 32, Logger: n.log,
+		Settings: func() settings.Settings {
+			if reads := started.Load(); reads != nil {
+				return reads.Settings()
+			}
+			return settings.Settings{}
+		},
+	})
+	if err != nil {
+		return nil, err
+	}
+	n.registry.MustRegister(prometheus.CollectorFunc(overridden.Collect))
+	n.rpc.Handle(overrides.MethodRetentions, overridden.ServeRetentions)
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: memoryPath, Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
-		ShortOfCores: query.ShortOfCores, HasTenants: f.access.HasTenants,
+		ShortOfCores: query.ShortOfCores, HasTenants: f.access.HasTenants, Budgets: overridden.Budgets,
 	})
+	started.Store(reads)
 	if err := reads.MemoryError(); err != nil {
 		reads.Close()
 		return nil, err
@@ -114,11 +134,12 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	if f.access.HasTenants {
 		tenants = tenancy.Open(reads, n.now, n.registry)
 		senders = tenants
+		overridden.OnChange(func(o *overrides.Overrides) { tenants.SetOverrides(o.Limits()) })
 		n.rpc.Handle(tenancy.MethodSpent, tenants.ServeSpent)
 	}
 	writes := ingest.New(ingest.Config{
 		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay, ReadWithin: reads.ReadWithin, AwaitVersion: reads.AwaitVersion, Settings: reads.Watcher.Settings,
-		Splits: reads, Holders: reads.Holders, Pending: reads.HAPending, Histories: reads, Seal: reads, Tenants: senders, Peers: n.peers, Pool: n.pool, HA: f.ha, HASites: f.haSites, Metadata: described, Exemplars: traced,
+		Splits: reads, Holders: reads.Holders, Pending: reads.HAPending, Histories: reads, Seal: reads, Tenants: senders, Relabeller: overridden.Relabeller, Peers: n.peers, Pool: n.pool, HA: f.ha, HASites: f.haSites, Metadata: described, Exemplars: traced,
 		OTLP: otlp.Options{Naming: &f.otlp.OTLPConfig, StrategyChosen: f.otlp.strategyChosen, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})
 	if f.rules.ExternalURL == nil {
@@ -143,9 +164,20 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	})
 	chores.Go(func() { writes.Admin().KeepVersion(running, reads.Watcher, n.current.Load) })
 	chores.Go(func() { writes.Admin().KeepCutting(running, reads.Watcher) })
+	chores.Go(func() {
+		overridden.Follow(running, overrides.Cluster{
+			OtherQueryNodes: reads.OtherQueryNodes, CallQueryNode: reads.CallQueryNode,
+			EditSettings: func(ctx context.Context, edit func(settings.Settings) settings.Settings) error {
+				return writes.Admin().DecideSettings(ctx, reads.Watcher, edit)
+			},
+		})
+	})
+	if tenants != nil {
+		chores.Go(func() { tenants.CountSeries(running) })
+	}
 	mux := api.New(api.Config{
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described,
-		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants,
+		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants, Overrides: overridden,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableAdminAPI: f.adminAPI, EnableSettings: f.changeSettings, Flags: flags,

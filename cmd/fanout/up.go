@@ -52,6 +52,14 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 				return err
 			}
 		}
+		if path := &queries.overridesPath; *path != "" {
+			if *path, err = filepath.Abs(*path); err == nil {
+				_, err = readOverrides(*path, queries.access.HasTenants)
+			}
+			if err != nil {
+				return err
+			}
+		}
 		if err := cmp.Or(checkNewCluster(cfg.Dir, values), queries.check()); err != nil {
 			return err
 		}

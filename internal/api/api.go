@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
@@ -46,6 +47,8 @@ type Config struct {
 	Pool     *budget.Pool
 	Access   Access
 	Tenants  *tenancy.Directory // nil without --tenants
+
+	Overrides *overrides.File
 
 	TurnedAway *turnaway.Log
 
@@ -161,6 +164,7 @@ func (s *server) routes() {
 	s.handle(Operators, administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
 	s.handle(Operators, administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.topologyRoutes()
+	s.overridesRoutes()
 	s.route("queries", s.serve(s.listQueries), get)
 	s.handle(Tenants, administering, "/api/v1/queries/{id}", only(s.EnableCancel, "--enable-cancel", takingOnly(withoutBody(s.cancelQuery))), http.MethodDelete)
 

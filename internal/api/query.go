@@ -3,11 +3,13 @@ package api
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -36,6 +38,10 @@ func rangeRequest(c *call) query.Request {
 }
 
 func (s *server) query(c *call, limit int, r query.Request) error {
+	length := time.Duration(min(uint64(r.End-r.Start), math.MaxInt64/uint64(time.Millisecond))) * time.Millisecond
+	if c.err == nil {
+		c.err = s.checkOverrides(c, overrides.Read{Query: r.Text, Length: length})
+	}
 	return s.read(c, r.Text, func(ctx context.Context) (query.Stats, error) {
 		began := time.Now()
 		if r.Step == 0 && c.Form.Get("time") == "" {

@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/running"
@@ -18,6 +19,9 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	timeout := min(s.Timeout, c.timeout())
 	if c.err != nil {
 		return c.err
+	}
+	if err := s.checkOverrides(c, overrides.Read{}); err != nil {
+		return err
 	}
 	ctx, stop := context.WithTimeout(s.list(c, text), timeout)
 	defer stop()
@@ -45,10 +49,12 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	return s.checkTenant(c.Request, false) // Another may have claimed the cluster since the read was let in.
 }
 
+const dashboardHeader = "X-Dashboard-Uid"
+
 // list begins c.payer, and returns the context that ends if an operator cancels it.
 func (s *server) list(c *call, text string) context.Context {
 	asker := running.Asker{ // The dashboard and the panel are in headers that Grafana sends.
-		Client: c.client, Dashboard: nameIn(c.Header, "X-Dashboard-Uid"), DashboardTitle: nameIn(c.Header, "X-Dashboard-Title"),
+		Client: c.client, Dashboard: nameIn(c.Header, dashboardHeader), DashboardTitle: nameIn(c.Header, "X-Dashboard-Title"),
 		Panel: nameIn(c.Header, "X-Panel-Id"), PanelTitle: nameIn(c.Header, "X-Panel-Title"),
 	}
 	return s.Query.Running.Begin(c.Context(), c.payer, running.Description{Tenants: c.tenants, Asker: asker, Address: c.RemoteAddr, Path: c.URL.Path, Text: abridge(text)})

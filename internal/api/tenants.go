@@ -202,6 +202,7 @@ func (t *TenantStatus) add(u tenancy.Usage) {
 	t.RunningQueries += u.Running
 	t.CPUSeconds += u.CPUSeconds
 	t.Refusals[tenancy.Surge] += u.SurgeRefusals
+	t.Refusals[tenancy.Blocked] += u.BlockedReads
 	for limit, n := range u.Refusals {
 		t.Refusals[settings.Limit(limit).String()] += n
 	}

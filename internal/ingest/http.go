@@ -133,7 +133,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 		samples = newRequest(r.leaders.Splits.Layout(), in.account)
 		samples.tenant, samples.sent, samples.handedOff = in.tenant, in.sent, in.handedOff
 		samples.metadataTable, samples.body = r.metadata, body
-		return decode.New(samples, decode.Source{HA: r.ha, HASites: r.haSites, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
+		return decode.New(r.sinkOf(samples, in.backfill), decode.Source{HA: r.ha, HASites: r.haSites, Version: r.version(), Owner: in.tenant.Stored(), Backfill: in.backfill})
 	})
 	if samples != nil {
 		defer samples.release()
@@ -192,7 +192,7 @@ func refuseBody(err error) (int, error) {
 }
 
 // report counts what became of the samples, in metrics and in the headers of version 2.0. The headers
-// count a standby's samples as written, since a sender treats a lower count as a failure.
+// count a standby's samples and those that relabelling drops as written, since a sender treats a lower count as a failure.
 func (r *Router) report(header http.Header, samples *request) {
 	var floats, histograms int
 	for i := range samples.parts {
@@ -205,10 +205,13 @@ func (r *Router) report(header http.Header, samples *request) {
 	if samples.hasCopies() && floats+histograms > 0 {
 		r.watchLeads()
 	}
+	if dropped := samples.dropped.Floats + samples.dropped.Histograms; dropped > 0 {
+		r.tenants.NoteDropped(samples.tenant, dropped)
+	}
 	r.keepMetadata(samples)
 	r.held.keep(samples)
-	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats))
-	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms))
+	header.Set(samplesWrittenHeader, strconv.Itoa(floats+samples.standby.floats+samples.dropped.Floats))
+	header.Set(histogramsWrittenHeader, strconv.Itoa(histograms+samples.standby.histograms+samples.dropped.Histograms))
 	header.Set(exemplarsWrittenHeader, strconv.Itoa(samples.writtenExemplars()))
 	r.metrics.accepted.Add(float64(floats + histograms))
 	r.metrics.standby.Add(float64(samples.standby.floats + samples.standby.histograms))

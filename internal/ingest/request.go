@@ -50,8 +50,9 @@ type request struct {
 	body           *turnTaker      // may be nil
 	handedOff      context.Context // unless nil, it ends when the node that handed the request off takes it back
 	tenant         tenant.Scope
-	needsGrants    bool   // for its new series
-	overLimit      string // why some of those got none
+	needsGrants    bool           // for its new series
+	overLimit      string         // why some of those got none
+	dropped        decode.Dropped // by the tenant's relabelling
 	flow           flowKey
 	tag, weight    int64 // see flows
 	patient        bool  // it may wait for a round; see steadiness

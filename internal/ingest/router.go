@@ -27,6 +27,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/base/version"
@@ -35,6 +36,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/table"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/otlp"
 	"github.com/fanoutdb/fanout/internal/ingest/route"
@@ -55,10 +57,12 @@ type Config struct {
 	// Holders names the stores that were heard to have a shard, or should have it. That is a guess: see topology.Committed.
 	Holders func(shard int) []string
 	// Pending, unless it is nil, returns the shards that were heard to have sweeps or parcels of HA groups.
-	Pending    func() []int
-	Histories  leader.Histories // may be nil
-	Seal       Seal             // may be nil
-	Tenants    Tenants          // may be nil
+	Pending   func() []int
+	Histories leader.Histories // may be nil
+	Seal      Seal             // may be nil
+	Tenants   Tenants          // may be nil
+	// Relabeller, unless it is nil, returns that of a tenant, or nil.
+	Relabeller func(tenant.Scope) *decode.Relabeller
 	Peers      *transport.Peers
 	Pool       *budget.Pool // not nil
 	HA         HALabels
@@ -88,25 +92,26 @@ type Config struct {
 
 // A Router serves remote write and backfill.
 type Router struct {
-	leaders   *leader.Client
-	routes    *route.Router
-	admin     *admin.Client
-	seal      Seal
-	tenants   Tenants
-	pool      *budget.Pool
-	bodies    *upload.Set
-	logger    *slog.Logger
-	metrics   *metrics
-	otlp      *otlp.Receiver
-	turnaway  *turnaway.Log
-	ha        HALabels
-	haSites   []string
-	metadata  *metadata.Table
-	parked    atomic.Int64 // bytes of the backfills in outwaitMoves
-	roster    roster
-	rulings   *client.Client // for cluster version 3
-	maybeFull sync.Map       // by stored name, the tenants whose HA senders have been refused a series, or put off
-	watcher   atomic.Pointer[func(Delivery)]
+	leaders    *leader.Client
+	routes     *route.Router
+	admin      *admin.Client
+	seal       Seal
+	tenants    Tenants
+	relabeller func(tenant.Scope) *decode.Relabeller
+	pool       *budget.Pool
+	bodies     *upload.Set
+	logger     *slog.Logger
+	metrics    *metrics
+	otlp       *otlp.Receiver
+	turnaway   *turnaway.Log
+	ha         HALabels
+	haSites    []string
+	metadata   *metadata.Table
+	parked     atomic.Int64 // bytes of the backfills in outwaitMoves
+	roster     roster
+	rulings    *client.Client // for cluster version 3
+	maybeFull  sync.Map       // by stored name, the tenants whose HA senders have been refused a series, or put off
+	watcher    atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues perShard[shardQueue]
 	pacer                       *pacer
@@ -134,23 +139,24 @@ func New(config Config) *Router {
 		splits = leader.Fixed(topology.FirstLayout(config.Shards))
 	}
 	r := &Router{
-		seal:     cmp.Or[Seal](config.Seal, noSeal{}),
-		tenants:  cmp.Or[Tenants](config.Tenants, noTenants{}),
-		pool:     config.Pool,
-		bodies:   upload.NewSet(config.Pool.Size() / 8),
-		logger:   config.Logger,
-		otlp:     otlp.New(config.OTLP, config.Logger, config.Registerer),
-		turnaway: cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
-		ha:       config.HA,
-		haSites:  config.HASites,
-		metadata: config.Metadata,
-		roster:   roster{reports: map[[3]string]SenderReport{}},
-		pacer:    newPacer(func() int { return splits.Layout().Len() }),
-		flows:    flows{byKey: map[flowKey]flow{}},
-		complain: rate.Sometimes{Interval: 10 * time.Second},
-		strain:   strainMeter{coreWaits: config.CoreWaits},
-		starved:  config.Starved,
-		turns:    newCoreTurns(config.ReadWithin),
+		seal:       cmp.Or[Seal](config.Seal, noSeal{}),
+		tenants:    cmp.Or[Tenants](config.Tenants, noTenants{}),
+		relabeller: config.Relabeller,
+		pool:       config.Pool,
+		bodies:     upload.NewSet(config.Pool.Size() / 8),
+		logger:     config.Logger,
+		otlp:       otlp.New(config.OTLP, config.Logger, config.Registerer),
+		turnaway:   cmp.Or(config.TurnedAway, turnaway.NewLog(config.Logger)),
+		ha:         config.HA,
+		haSites:    config.HASites,
+		metadata:   config.Metadata,
+		roster:     roster{reports: map[[3]string]SenderReport{}},
+		pacer:      newPacer(func() int { return splits.Layout().Len() }),
+		flows:      flows{byKey: map[flowKey]flow{}},
+		complain:   rate.Sometimes{Interval: 10 * time.Second},
+		strain:     strainMeter{coreWaits: config.CoreWaits},
+		starved:    config.Starved,
+		turns:      newCoreTurns(config.ReadWithin),
 
 		awaitVersion:    config.AwaitVersion,
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -23,6 +24,8 @@ type Tenants interface {
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
 	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
 	RefundSamples(_ tenant.Scope, samples int)
+	// NoteDropped counts samples that a tenant's relabelling has dropped.
+	NoteDropped(_ tenant.Scope, samples int)
 	// NearsRate reports whether AdmitSamples may soon refuse a tenant.
 	NearsRate(tenant.Scope) bool
 	// LimitsSeries reports whether a tenant's new series need GrantSeries.
@@ -46,8 +49,17 @@ func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return
 func (noTenants) OwnerOf(string) (tenant.Scope, error)                  { return tenant.Scope{}, nil }
 func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
 func (noTenants) RefundSamples(tenant.Scope, int)                       {}
+func (noTenants) NoteDropped(tenant.Scope, int)                         {}
 func (noTenants) NearsRate(tenant.Scope) bool                           { return false }
 func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }
+
+// sinkOf returns where a request is decoded to: the request itself, unless its tenant's series are relabelled. A backfill's never are.
+func (r *Router) sinkOf(req *request, backfill bool) decode.Sink {
+	if r.relabeller == nil || backfill {
+		return req
+	}
+	return r.relabeller(req.tenant).Before(req, &req.dropped)
+}
 
 // admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.
 func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int) error {

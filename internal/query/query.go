@@ -66,6 +66,8 @@ type Config struct {
 	Registerer prometheus.Registerer
 	// HasTenants has the node refuse any read that does not say whose series it is for.
 	HasTenants bool
+	// Budgets, unless it is nil, returns those of some tenants' queries, given the pool's.
+	Budgets func(tenant.Scope, budget.Limits) budget.Limits
 	// ShortOfCores, unless it is nil, reports whether this node's work is waiting for cores just now.
 	ShortOfCores func() bool
 }
@@ -470,6 +472,9 @@ func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o
 		return nil, err
 	}
 	demand.Retention = view.Retention.For(o.Tenants)
+	if n.config.Budgets != nil && (o.Payer != nil || o.Renewal) && !o.Rule {
+		account.SetLimits(n.config.Budgets(o.Tenants, n.config.Pool.Limits))
+	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account, Payer: o.Payer}
 	read.Request.Begun.Store(how.tried > 0)
 	if 0 < how.tried && how.tried < mostPins { // It keeps its place in the queues, or its new pin would grow as old there as the last.

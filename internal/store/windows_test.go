@@ -157,6 +157,7 @@ type generous struct {
 
 func (generous) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
 func (generous) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
+func (generous) NoteDropped(tenant.Scope, int)                         {}
 func (generous) RefundSamples(tenant.Scope, int)                       {}
 func (g generous) LimitsSeries(tenant.Scope) bool                      { return g.limits.Load() }
 

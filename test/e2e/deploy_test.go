@@ -34,20 +34,26 @@ func TestDashboardAndAlerts(t *testing.T) {
 	t.Parallel()
 	prometheus, promtool := harness.Need(t, "prometheus"), harness.Need(t, "promtool")
 	harness.MustRun(t, promtool, "check", "rules", filepath.Join(root, "deploy/alerts.yaml"))
-	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL), harness.FreeAddress(t)
+	overrides := file(t, "overrides: {a: {max_global_series_per_user: 8, blocked_queries: [{pattern: costly}], metric_relabel_configs: [{source_labels: [__name__], regex: wild, action: drop}]}}")
+	c, addr := small(t, "--alertmanager-url", newReceiver(t).URL, "--tenants", "--runtime-config.file", overrides), harness.FreeAddress(t)
+	a := of(c.Client, "a")
 	at := time.Now()
 	member := func(metric, group, sender string) prompb.TimeSeries {
 		return harness.Sample(at, 1, metric, "instance", "i", "cluster", group, "__replica__", sender)
 	}
-	c.Write(member("x", "pair", "a"), member("both", "pair", "a"), member("y", "pair", "b"), member("both", "pair", "b")).OK()
-	c.Write(member("x", "crowd", "a"), member("y", "crowd", "b"), member("z", "crowd", "c"), member("x", "own", "c")).OK()
-	c.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
+	a.Write(member("x", "pair", "a"), member("both", "pair", "a"), member("y", "pair", "b"), member("both", "pair", "b")).OK()
+	a.Write(member("x", "crowd", "a"), member("y", "crowd", "b"), member("z", "crowd", "c"), member("x", "own", "c")).OK()
+	a.Write(harness.Sample(at, 1, "wild")).OK()
+	a.QueryRange("sum(x)", time.Now().Add(-time.Hour), time.Now(), time.Minute).OK()
+	a.Strong().Query("sum(x)", time.Now()).OK()
+	require.Error(t, a.Query("costly", at).Err())
 	for _, n := range c.Nodes {
 		harness.MustRun(t, "sh", "-c", promtool+" check metrics <"+file(t, "%s", c.Via(n.Name).Get("/metrics").OK().Body))
 	}
 	harness.Start(t, prometheus, "--config.file", file(t, "%s", scrapeConfig(c)), "--storage.tsdb.path", t.TempDir(), "--web.listen-address", addr)
 	monitor := harness.NewClient(t, "http://"+addr)
 	awaitValue(t, monitor, "sum(fanout_ready)", 4)
+	awaitValue(t, monitor, "max(fanout_tenant_active_series)", 7)
 
 	var dashboard struct {
 		Panels []struct{ Targets []struct{ Expr string } }
@@ -81,6 +87,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 		})
 	}
 
+	awaitValue(t, monitor, "count("+alerts["FanoutTenantNearLimit"]+")", 1)
 	for alert, want := range map[string][]string{
 		"FanoutHAGroupCrowded":      {"crowd a", "crowd b", "crowd c"},
 		"FanoutHASenderInTwoGroups": {"crowd c", "own c"},

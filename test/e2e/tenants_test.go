@@ -64,7 +64,7 @@ var (
 	// showsNone has those that have no tenant's names. Explain and queries have tests of their own below.
 	showsNone = []string{
 		"explain", "queries", "format_query", "parse_query", "alertmanagers", "query_exemplars", "targets", "targets/metadata",
-		"status/buildinfo", "status/runtimeinfo", "status/flags", "status/cluster", "status/placement", "status/routes", "upgrade",
+		"status/buildinfo", "status/runtimeinfo", "status/flags", "status/cluster", "status/placement", "status/routes", "upgrade", "user_limits",
 	}
 	// needsNoTenant has those that an operator may read without naming one.
 	needsNoTenant = []string{"status/buildinfo", "status/runtimeinfo", "status/flags", "status/cluster", "status/routes", "status/tenants", "settings", "upgrade"}

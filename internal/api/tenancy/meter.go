@@ -7,8 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
@@ -26,10 +24,12 @@ type Usage struct {
 	// Refusals counts the requests that have met each limit, and SurgeRefusals the reads that were held back for too long.
 	Refusals      [settings.LimitCount]int64
 	SurgeRefusals int64
+	// These count what the tenant's overrides have kept out.
+	BlockedReads, DroppedSamples int64
 }
 
-// Surge stands in the place of a limit's name for SurgeRefusals.
-const Surge = "surge"
+// These stand in the place of a limit's name for SurgeRefusals and BlockedReads.
+const Surge, Blocked = "surge", "blocked"
 
 // A meter is one tenant on this node.
 type meter struct {
@@ -40,6 +40,7 @@ type meter struct {
 	usage            Usage
 	samples, queries bucket
 	habit            habit
+	census           census
 }
 
 type meters struct {
@@ -91,35 +92,3 @@ func (all *meters) usage() (list []Usage) {
 
 // Usage lists the tenants that this node has served, in no order.
 func (d *Directory) Usage() []Usage { return d.meters.usage() }
-
-var (
-	byTenant     = []string{"tenant"}
-	samplesDesc  = prometheus.NewDesc("fanout_tenant_samples_total", "Samples that a tenant has sent within its rate.", byTenant, nil)
-	queriesDesc  = prometheus.NewDesc("fanout_tenant_queries_total", "Reads that a tenant has begun.", byTenant, nil)
-	cpuDesc      = prometheus.NewDesc("fanout_tenant_cpu_seconds_total", "The stores' CPU time for a tenant's reads.", byTenant, nil)
-	refusalsDesc = prometheus.NewDesc("fanout_tenant_refusals_total", "Requests that have met one of their tenant's limits, or were part of its surge.", []string{"tenant", "limit"}, nil)
-)
-
-func (all *meters) Describe(descs chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{samplesDesc, queriesDesc, cpuDesc, refusalsDesc} {
-		descs <- desc
-	}
-}
-
-// Collect leaves out the counters that are 0.
-func (all *meters) Collect(metrics chan<- prometheus.Metric) {
-	count := func(desc *prometheus.Desc, n float64, labels ...string) {
-		if n > 0 {
-			metrics <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, n, labels...)
-		}
-	}
-	for _, u := range all.usage() {
-		count(samplesDesc, float64(u.Samples), u.Name)
-		count(queriesDesc, float64(u.Queries), u.Name)
-		count(cpuDesc, u.CPUSeconds, u.Name)
-		count(refusalsDesc, float64(u.SurgeRefusals), u.Name, Surge)
-		for limit, n := range u.Refusals {
-			count(refusalsDesc, float64(n), u.Name, settings.Limit(limit).String())
-		}
-	}
-}

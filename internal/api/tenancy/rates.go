@@ -1,6 +1,7 @@
 package tenancy
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -30,11 +31,16 @@ const (
 type bucket struct {
 	used   float64 // tokens, as of at
 	at     time.Time
+	burst  int64 // the tokens that may be saved up, if that is not a usual burst's
 	untold int64 // what this node has taken, and not told the others
 }
 
 func (b *bucket) refill(rate int64, now time.Time) {
 	b.used, b.at = max(b.used-float64(rate)*now.Sub(b.at).Seconds(), 0), now
+}
+
+func (b *bucket) size(rate int64) float64 {
+	return cmp.Or(float64(b.burst), float64(rate)*burst.Seconds())
 }
 
 // wait returns how long it is until the bucket has a token.
@@ -44,7 +50,7 @@ func (b *bucket) wait(rate int64, now time.Time) time.Duration {
 		return 0
 	}
 	b.refill(rate, now)
-	seconds := (b.used+1)/float64(rate) - burst.Seconds()
+	seconds := (b.used + 1 - b.size(rate)) / float64(rate)
 	return time.Duration(min(max(seconds, 0), longestWait.Seconds()) * float64(time.Second))
 }
 
@@ -61,6 +67,7 @@ func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter t
 	m, rate := d.meters.of(name), d.Limits().Of(name)[settings.SampleRate]
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.samples.burst = d.file.Load().bursts[name]
 	if wait := m.samples.wait(rate, time.Now()); wait > 0 {
 		m.usage.Refusals[settings.SampleRate]++
 		return wait, errors.New(overLimit(name, settings.SampleRate, rate, "send these samples again later"))
@@ -76,7 +83,7 @@ func (d *Directory) NearsRate(sender tenant.Scope) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples.refill(rate, time.Now())
-	return rate > 0 && m.samples.used >= float64(rate)*burst.Seconds()/2
+	return rate > 0 && m.samples.used >= m.samples.size(rate)/2
 }
 
 // RefundSamples gives back the samples of a write that the cluster has failed.
@@ -85,6 +92,14 @@ func (d *Directory) RefundSamples(sender tenant.Scope, samples int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.samples.take(rate, -int64(samples))
+}
+
+// NoteDropped counts samples that a tenant's relabelling has dropped.
+func (d *Directory) NoteDropped(sender tenant.Scope, samples int) {
+	m := d.meters.of(sender.String())
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.usage.DroppedSamples += int64(samples)
 }
 
 // shareSpending tells the other query nodes what tenants have spent here. What does not reach one is lost to it.
@@ -114,9 +129,13 @@ func (d *Directory) shareSpending(ctx context.Context) {
 func (d *Directory) untold() []byte {
 	spent := tenancypb.Spent{Tenants: map[string]*tenancypb.Amounts{}}
 	d.meters.each(func(m *meter) {
-		if m.samples.untold != 0 || m.queries.untold != 0 {
-			spent.Tenants[m.usage.Name] = &tenancypb.Amounts{Samples: m.samples.untold, Queries: m.queries.untold}
-			m.samples.untold, m.queries.untold = 0, 0
+		if m.samples.untold != 0 || m.queries.untold != 0 || m.census.untold {
+			amounts := &tenancypb.Amounts{Samples: m.samples.untold, Queries: m.queries.untold}
+			if m.census.untold {
+				amounts.ActiveSeries = new(m.census.series)
+			}
+			spent.Tenants[m.usage.Name] = amounts
+			m.samples.untold, m.queries.untold, m.census.untold = 0, 0, false
 		}
 	})
 	return wire.Marshal(&spent)
@@ -139,6 +158,9 @@ func (d *Directory) ServeSpent(_ context.Context, request []byte) ([]byte, error
 		m.queries.refill(limits[settings.QueryRate], time.Now())
 		m.samples.used += float64(amounts.GetSamples())
 		m.queries.used += float64(amounts.GetQueries())
+		if amounts.ActiveSeries != nil {
+			m.census.set(amounts.GetActiveSeries())
+		}
 		m.mu.Unlock()
 	}
 	return nil, nil

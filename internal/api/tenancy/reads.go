@@ -92,6 +92,16 @@ func (r *Read) End() {
 	}
 }
 
+// NoteBlocked counts a read that the overrides have refused.
+func (d *Directory) NoteBlocked(tenants tenant.Scope) {
+	for one := range tenants.Each() {
+		m := d.meters.of(one.String())
+		m.mu.Lock()
+		m.usage.BlockedReads++
+		m.mu.Unlock()
+	}
+}
+
 // Charge divides the CPU time of a read among its tenants.
 func (d *Directory) Charge(tenants tenant.Scope, cpu time.Duration) {
 	each := slices.Collect(tenants.Each())

@@ -9,6 +9,7 @@
 //	reads.go    a read's way in
 //	surge.go    holds back a flood of reads, whatever the limits
 //	series.go   the limit on series, by counts from the stores
+//	census.go   each tenant's series, for the metrics
 package tenancy
 
 import (
@@ -77,6 +78,7 @@ type Directory struct {
 	meters  meters
 	surges  surgeGate
 	limits  atomic.Pointer[decodedLimits]
+	file    atomic.Pointer[fileLimits]
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -84,14 +86,27 @@ type Directory struct {
 
 type decodedLimits struct {
 	from  settings.EncodedLimits
+	file  *fileLimits
 	table settings.LimitTable
+}
+
+// fileLimits are those of the node's file of overrides.
+type fileLimits struct {
+	limits []settings.LimitsChange
+	bursts map[string]int64 // of samples, by tenant
+}
+
+// SetOverrides takes the limits of the node's file. They yield to a tenant's own in the settings, but not to those of all tenants.
+func (d *Directory) SetOverrides(limits []settings.LimitsChange, bursts map[string]int64) {
+	d.file.Store(&fileLimits{limits, bursts})
 }
 
 // Open returns a Directory, which the caller closes. The caller also registers ServeSpent under MethodSpent.
 func Open(cluster Cluster, now func() time.Time, registerer prometheus.Registerer) *Directory {
 	d := &Directory{cluster: cluster, now: now, meters: meters{since: time.Now(), byName: map[string]*meter{}}}
 	d.limits.Store(&decodedLimits{})
-	registerer.MustRegister(&d.meters)
+	d.file.Store(&fileLimits{})
+	registerer.MustRegister(collector{d})
 	var ctx context.Context
 	ctx, d.stop = context.WithCancel(context.Background())
 	d.running.Go(func() { d.shareSpending(ctx) })
@@ -134,15 +149,15 @@ func (d *Directory) OwnerOf(stored string) (tenant.Scope, error) {
 	return s.Scope(cmp.Or(stored, s.Heir()))
 }
 
-// Limits returns those that an operator has set. The table is read only.
+// Limits returns those that an operator has set, in the settings or in the file. The table is read only.
 func (d *Directory) Limits() settings.LimitTable {
 	known := d.limits.Load()
-	if encoded := d.cluster.Settings().TenantLimits; encoded != known.from {
+	if encoded, file := d.cluster.Settings().TenantLimits, d.file.Load(); encoded != known.from || file != known.file {
 		table, err := encoded.Decode()
 		if err != nil { // No query node makes such a table.
 			table = known.table
 		}
-		known = &decodedLimits{encoded, table}
+		known = &decodedLimits{encoded, file, table.Over(file.limits)}
 		d.limits.Store(known)
 	}
 	return known.table
@@ -150,5 +165,5 @@ func (d *Directory) Limits() settings.LimitTable {
 
 // overLimit words a refusal.
 func overLimit(name string, limit settings.Limit, value int64, advice string) string {
-	return fmt.Sprintf("tenant %q is at its limit, --%s=%d: %s, or have an operator raise it with `fanout settings --tenant`", name, limit, value, advice)
+	return fmt.Sprintf("tenant %q is at its limit, --%s=%d: %s, or have an operator raise it with `fanout settings --tenant` or in the overrides", name, limit, value, advice)
 }

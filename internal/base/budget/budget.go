@@ -115,7 +115,8 @@ type ledger struct {
 	limit  int64
 	used   atomic.Int64
 	spent  spent
-	holds  atomic.Int32 // calls of Retain, less those of Close
+	limits atomic.Pointer[Limits] // nil for the pool's: see SetLimits
+	holds  atomic.Int32           // calls of Retain, less those of Close
 }
 
 // WithQuota returns an account that draws on a, and fails with ErrOverQuota beyond

@@ -46,7 +46,9 @@ type Thresholds struct {
 func (a *Account) Limits() Limits {
 	l := Limits{TaskBytes: 16 << 20}
 	if a != nil && a.pool != nil {
-		l = a.pool.Limits
+		if l = a.pool.Limits; a.limits.Load() != nil {
+			l = *a.limits.Load()
+		}
 		l.TaskBytes = cmp.Or(l.TaskBytes, min(a.pool.size/32, 16<<20)+1)
 	}
 	for _, limit := range []*int64{&l.Series, (*int64)(&l.CPU), &l.Transfer, &l.Result} {
@@ -59,6 +61,13 @@ func (a *Account) Limits() Limits {
 		BracketWidth:  cmp.Or(l.BracketWidth, 5), // about one quantile in a million lies outside
 	}
 	return l
+}
+
+// SetLimits gives the account its tenants' limits in place of its pool's.
+func (a *Account) SetLimits(l Limits) {
+	if a != nil && a.pool != nil && l != a.pool.Limits {
+		a.limits.Store(new(l))
+	}
 }
 
 // Work is what one stage of a query costs.
@@ -85,11 +94,11 @@ func (a *Account) Spend(w Work) error {
 	w.Transfer = a.spent.transfer.Add(w.Transfer)
 	switch l := a.Limits(); {
 	case w.Series > l.Series:
-		return over("selects", humanize.Comma, w.Series, l.Series, " series", "series", "--max-query-series")
+		return a.over("selects", humanize.Comma, w.Series, l.Series, " series", "series", "--max-query-series")
 	case cpuMicros > l.CPU.Microseconds():
-		return over("takes", seconds, cpuMicros, l.CPU.Microseconds(), " of the stores' CPU", "CPU", "--max-query-cpu")
+		return a.over("takes", seconds, cpuMicros, l.CPU.Microseconds(), " of the stores' CPU", "CPU", "--max-query-cpu")
 	case w.Transfer > l.Transfer:
-		return over("moves", bytes, w.Transfer, l.Transfer, " between nodes", "transfer", "--max-query-transfer")
+		return a.over("moves", bytes, w.Transfer, l.Transfer, " between nodes", "transfer", "--max-query-transfer")
 	}
 	return nil
 }
@@ -105,14 +114,17 @@ func (a *Account) ForgetWork() {
 // CheckResult refuses a result of so many bytes or more, if that is over the limit.
 func (a *Account) CheckResult(size int64) error {
 	if limit := a.Limits().Result; size > limit {
-		return over("returns", bytes, size, limit, " or more", "result", "--max-result-size")
+		return a.over("returns", bytes, size, limit, " or more", "result", "--max-result-size")
 	}
 	return nil
 }
 
 func seconds(micros int64) string { return humanize.Commaf(math.Round(float64(micros)/1e3)/1e3) + " s" }
 
-func over(verb string, format func(int64) string, need, limit int64, unit, name, flag string) error {
+func (a *Account) over(verb string, format func(int64) string, need, limit int64, unit, name, flag string) error {
+	if a != nil && a.limits.Load() != nil {
+		flag = "the tenant's budget in --runtime-config.file, or without one " + flag
+	}
 	return failure.New(failure.Execution, "query %s about %s%s, but the %s budget is %s: ask for fewer series, groups or steps, or raise %s",
 		verb, format(need), unit, name, format(limit), flag)
 }

@@ -107,6 +107,22 @@ func (t LimitTable) own(tenant string) Limits {
 	return allInherited
 }
 
+// Over returns the table with more limits, which hold where a tenant has none of its own.
+func (t LimitTable) Over(more []LimitsChange) LimitTable {
+	both := LimitTable{}
+	maps.Copy(both, t)
+	for _, change := range more {
+		limits := both.own(change.Tenant)
+		for limit, value := range change.Values {
+			if limits[limit] == inherited {
+				limits[limit] = value
+			}
+		}
+		both[change.Tenant] = limits
+	}
+	return both
+}
+
 // EncodedLimits is a LimitTable in a form that lets Settings be compared. Only query nodes decode it.
 type EncodedLimits string
 

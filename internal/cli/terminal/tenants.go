@@ -30,6 +30,9 @@ func PrintTenants(w io.Writer, tenants []api.TenantStatus) {
 		if n := t.Refusals[tenancy.Surge]; n > 0 {
 			refused = append(refused, humanize.Comma(n)+" in surges of reads")
 		}
+		if n := t.Refusals[tenancy.Blocked]; n > 0 {
+			refused = append(refused, humanize.Comma(n)+" blocked")
+		}
 		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%d\t%.1fs\t%s\n", oneLine(t.Name), humanize.Comma(t.ActiveSeries), humanize.Comma(t.Samples),
 			humanize.Comma(t.Queries), t.RunningQueries, t.CPUSeconds, strings.Join(refused, ", "))
 	}

@@ -132,13 +132,18 @@ func (c *Client) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string
 	return decided, err
 }
 
+// DecideSettings has the deciding shard commit an edit, and does not wait for the other shards.
+func (c *Client) DecideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) error {
+	_, _, err := c.decideSettings(ctx, w, edit)
+	return err
+}
+
 // RecordTenants sets HasTenants.
 func (c *Client) RecordTenants(ctx context.Context, w *feed.Watcher) error {
-	_, _, err := c.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	return c.DecideSettings(ctx, w, func(s settings.Settings) settings.Settings {
 		s.HasTenants = true
 		return s
 	})
-	return err
 }
 
 // decideSettings has the deciding shard commit an edit of the settings.

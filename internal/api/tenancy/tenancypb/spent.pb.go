@@ -70,6 +70,7 @@ type Amounts struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Samples       int64                  `protobuf:"zigzag64,1,opt,name=samples,proto3" json:"samples,omitempty"` // less those of writes that failed
 	Queries       int64                  `protobuf:"zigzag64,2,opt,name=queries,proto3" json:"queries,omitempty"`
+	ActiveSeries  *int64                 `protobuf:"varint,3,opt,name=active_series,json=activeSeries,proto3,oneof" json:"active_series,omitempty"` // in the whole cluster, if the node has just counted them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +119,13 @@ func (x *Amounts) GetQueries() int64 {
 	return 0
 }
 
+func (x *Amounts) GetActiveSeries() int64 {
+	if x != nil && x.ActiveSeries != nil {
+		return *x.ActiveSeries
+	}
+	return 0
+}
+
 var File_internal_api_tenancy_tenancypb_spent_proto protoreflect.FileDescriptor
 
 const file_internal_api_tenancy_tenancypb_spent_proto_rawDesc = "" +
@@ -127,10 +135,12 @@ const file_internal_api_tenancy_tenancypb_spent_proto_rawDesc = "" +
 	"\atenants\x18\x01 \x03(\v2\".fanout.tenancy.Spent.TenantsEntryR\atenants\x1aS\n" +
 	"\fTenantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.fanout.tenancy.AmountsR\x05value:\x028\x01\"=\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.fanout.tenancy.AmountsR\x05value:\x028\x01\"y\n" +
 	"\aAmounts\x12\x18\n" +
 	"\asamples\x18\x01 \x01(\x12R\asamples\x12\x18\n" +
-	"\aqueries\x18\x02 \x01(\x12R\aqueriesB;Z9github.com/fanoutdb/fanout/internal/api/tenancy/tenancypbb\x06proto3"
+	"\aqueries\x18\x02 \x01(\x12R\aqueries\x12(\n" +
+	"\ractive_series\x18\x03 \x01(\x03H\x00R\factiveSeries\x88\x01\x01B\x10\n" +
+	"\x0e_active_seriesB;Z9github.com/fanoutdb/fanout/internal/api/tenancy/tenancypbb\x06proto3"
 
 var (
 	file_internal_api_tenancy_tenancypb_spent_proto_rawDescOnce sync.Once
@@ -165,6 +175,7 @@ func file_internal_api_tenancy_tenancypb_spent_proto_init() {
 	if File_internal_api_tenancy_tenancypb_spent_proto != nil {
 		return
 	}
+	file_internal_api_tenancy_tenancypb_spent_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

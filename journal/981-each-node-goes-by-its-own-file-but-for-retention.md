@@ -1,0 +1,28 @@
+# Each node goes by its own file of overrides, but for retention
+
+## Problem, and how we knew
+
+A trial as a new user could cap an explosion of series but not drop it, could not block a query, and had no budgets by tenant. Mimir's users keep all that in one file.
+
+## Options
+
+Only the chosen ones were built.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where the file lives | Copy all of it into the cluster's settings. Two nodes with different files would overwrite each other every 10 s, and a block would need shard 0 to have a quorum, just when the cluster is in trouble | Each node applies its own. Only retention, which stores need, is copied |
+| Who may shorten a retention | Any node, with the day of grace as the guard. A stale file on one node would delete data unless somebody noticed within a day | Every query node must have the same value. One may lengthen it, so the two rules cannot take turns |
+| Precedence | The file over `fanout settings`. An operator's command in an incident would then seem to work, and do nothing | The command, then the file, then the default |
+| The hook for relabelling | A branch in the decoder's loop over series | A `Sink` in front of the request, which other tenants never get |
+| Merged series | Compare within a request. Prometheus deals series to requests by their hash, so nearly all merges would be missed | Each node remembers which series was last stored under each changed set of labels |
+| Which of two merged series stays | The first. Two nodes behind a balancer would each keep another, and the stored series would be a mix | Neither, while both are sent |
+
+## What it costs
+
+Finding merges is a guess that only refuses. It misses series that never reach the same node, and those beyond its memory. Proof would need the shard to store each changed series' origin,
+which is a change of the log and of checkpoints that was not tried.
+
+## Tenants' series as a metric
+
+Shards do not count by tenant, so the metric comes from the count that the limit already uses. If each query node counted, 20 nodes would have the stores do it 20 times.
+A node tells the others its count in the message about spent tokens, and that postpones theirs.

@@ -1,0 +1,85 @@
+package e2e
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/prometheus/prompb"
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/test/harness"
+)
+
+func TestOverridesStopAnExplosionAndADashboardWithoutARestart(t *testing.T) {
+	t.Parallel()
+	path := file(t, "overrides: {ruby: {max_global_series_per_user: 20}}")
+	c := harness.Up(t, "--stores", "3", "--tenants", "--runtime-config.file", path)
+	ruby, jade := of(c.Client, "ruby"), of(c.Client, "jade")
+	explode := func(c harness.Client, from int) harness.Response {
+		series := []prompb.TimeSeries{harness.Sample(time.Now(), 1, "steady", "hash", "1")}
+		for n := range 15 {
+			series = append(series, harness.Sample(time.Now(), 1, "wild", "user", strconv.Itoa(from+n)))
+		}
+		return c.Write(series...)
+	}
+	explode(ruby, 0).OK()
+	require.Contains(t, explode(ruby, 100).Body, "is at its limit")
+	end := time.Now().Truncate(time.Minute).Add(time.Minute)
+	panel := func(c harness.Client) harness.Response {
+		return c.QueryRange("sum(wild)", end.Add(-2*time.Hour), end, time.Minute)
+	}
+	panel(ruby).OK()
+	old := time.Now().Add(-20 * time.Hour)
+	ruby.Backfill(harness.Sample(old, 1, "old")).OK()
+
+	require.NoError(t, os.WriteFile(path, []byte(`
+overrides:
+  ruby:
+    max_global_series_per_user: 30
+    max_fetched_series_per_query: 5
+    compactor_blocks_retention_period: 3h
+    drop_labels: [hash]
+    metric_relabel_configs: [{source_labels: [user], regex: .+, action: drop}]
+    blocked_queries: [{pattern: "sum (wild)", reason: ask the platform team}, {dashboard: wall}]
+`), 0o600))
+	for _, node := range []string{"query-0", "query-1"} {
+		ruby := of(c.Via(node), "ruby")
+		harness.Eventually(t, func() error {
+			if len(ruby.Query("old", old).Vector()) > 0 || !strings.Contains(c.Via(node).Get("/runtime_config").OK().Body, "drop_labels") {
+				return errors.New("the new file is not in force")
+			}
+			return nil
+		})
+		refused := panel(ruby)
+		require.Equal(t, http.StatusBadRequest, refused.Code)
+		require.Contains(t, refused.Body, "ask the platform team")
+		require.Equal(t, http.StatusBadRequest, ruby.With("X-Dashboard-Uid", "wall").Get("/api/v1/labels").Code)
+		require.Contains(t, ruby.QueryRange("max(wild)", end.Add(-2*time.Hour), end, time.Minute).Body, "the tenant's budget")
+	}
+	explode(ruby, 200).OK()
+	awaitValue(t, ruby, `count(steady{hash=""})`, 1)
+	require.Empty(t, ruby.Strong().Query(`wild{user="200"}`, time.Now()).Vector())
+	merged := ruby.Write(harness.Sample(time.Now(), 1, "steady", "hash", "2"))
+	require.Equal(t, http.StatusBadRequest, merged.Code)
+	require.Contains(t, merged.Body, "would merge")
+	require.Contains(t, c.Get("/metrics").Body, `fanout_tenant_dropped_samples_total{tenant="ruby"} 15`)
+
+	explode(jade, 200).OK()
+	awaitValue(t, jade.With("X-Dashboard-Uid", "wall"), "sum(wild)", 15)
+
+	inForce := func() (limits map[string]any) {
+		require.NoError(t, json.Unmarshal([]byte(ruby.Get("/api/v1/user_limits").OK().Body), &limits))
+		return limits
+	}
+	require.EqualValues(t, 30, inForce()["max_global_series_per_user"])
+	changeSettings(t, c.Client, "--tenant", "ruby", "--max-series", "40", "--retention", "2d")
+	require.EqualValues(t, 40, inForce()["max_global_series_per_user"])
+	require.Equal(t, "2d", inForce()["compactor_blocks_retention_period"])
+	require.Len(t, ruby.Query("old", old).Vector(), 1)
+}
