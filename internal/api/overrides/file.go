@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -65,8 +66,9 @@ func Open(c Config) (*File, error) {
 	if c.Path == "" {
 		return f, nil
 	}
+	hasCopy := f.load(ReadFile(c.CopyPath)) == nil
 	problem := f.load(ReadFile(c.Path))
-	if problem != nil && f.load(ReadFile(c.CopyPath)) != nil {
+	if problem != nil && !hasCopy {
 		return nil, fmt.Errorf("--%s %s: %w", Flag, c.Path, problem)
 	}
 	f.note(problem)
@@ -97,6 +99,9 @@ func (f *File) load(text []byte, err error) error {
 		return err
 	}
 	o, err := Parse(text)
+	if err == nil && o.Tenants == nil && len(old.Tenants) > 0 { // which could shorten retentions on every node at once
+		err = errors.New("it is empty, as a failed export leaves it: to remove all overrides, write `overrides: {}`")
+	}
 	if err == nil {
 		err = o.Check(f.config.HasTenants, f.config.Settings().LateWindow)
 	}

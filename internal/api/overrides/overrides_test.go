@@ -180,6 +180,8 @@ func TestABadFileChangesNothingEvenAcrossARestart(t *testing.T) {
 		require.ErrorContains(t, err, "nonsense is not supported")
 
 		w.write("", "q")
+		require.Equal(t, want, f.Budgets(both, flags))
+		w.write("overrides: {}", "q")
 		require.Equal(t, flags, f.Budgets(both, flags))
 		require.NotContains(t, string(f.Text()), "#")
 	})
@@ -204,9 +206,9 @@ func TestNoOneNodesFileShortensARetention(t *testing.T) {
 		requireKept(day)
 		w.write(file("90d"), "q")
 		requireKept(90 * day)
-		w.write("", "q")
+		w.write("overrides: {}", "q")
 		requireKept(90 * day)
-		w.write("", "p")
+		w.write("overrides: {}", "p")
 		requireKept(30 * day)
 		require.Equal(t, settings.Retentions{}, w.current().Retentions)
 
