@@ -134,7 +134,6 @@ func New(config Config) *Node {
 	}
 	n.ChargeSummaries(config.Pool, skippingBytes)
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
-	n.sharer.ShortOfCores = config.ShortOfCores
 	n.standing = newStanding(min(config.CacheBytes/32, standingBytes), config.Registerer)
 	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
 		Name: "fanout_query_restarts_total",

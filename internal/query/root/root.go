@@ -141,12 +141,7 @@ func (r *root) computeAtOnce(ctx context.Context, n *plan.Node, g steps.Grid) (*
 		return t, nil
 	}
 	pushes := (n.Place != plan.Root || n.Merges()) && r.pushes(n)
-	if pushes {
-		if t, err := r.fromSharedRows(ctx, n, g); t != nil || err != nil {
-			return t, err
-		}
-	}
-	if t, err := r.fromSubtotals(ctx, n, g); t != nil || err != nil {
+	if t, err := r.fromShared(ctx, n, g, pushes); t != nil || err != nil {
 		return t, err
 	}
 	if pushes {

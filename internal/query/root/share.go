@@ -27,6 +27,23 @@ import (
 // errUnshared says that subtotals, or the rows of a wider Scan, cannot be shared.
 var errUnshared = errors.New("the rows cannot be shared")
 
+// fromShared returns n's value from subtotals or shared rows, or nil. Subtotals are far less for each query to go through, but
+// each grouping has its own, which are refreshed apart. So they come first only where a fragment asks few stores.
+func (r *root) fromShared(ctx context.Context, n *plan.Node, g steps.Grid, pushes bool) (*steps.Table, error) {
+	const fewShards = 12
+	if !pushes {
+		return r.fromSubtotals(ctx, n, g)
+	}
+	first, second := r.fromSharedRows, r.fromSubtotals
+	if r.shares(n) && g.Aligned() && r.stores.askedBy(r.plan, n, g) <= fewShards {
+		first, second = second, first
+	}
+	if t, err := first(ctx, n, g); t != nil || err != nil {
+		return t, err
+	}
+	return second(ctx, n, g)
+}
+
 // fromSharedRows returns the value of n, which would be pushed down, if all its Scans have shared rows. Otherwise it returns nil.
 func (r *root) fromSharedRows(ctx context.Context, n *plan.Node, g steps.Grid) (*steps.Table, error) {
 	if !r.shares(n) || !r.plan.Grid.Aligned() || !g.Aligned() {

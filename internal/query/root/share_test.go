@@ -167,12 +167,6 @@ func TestOnlyAFewRowsOfFloatsAreShared(t *testing.T) {
 	})
 }
 
-func TestANodeThatIsShortOfCoresLeavesTheWorkToTheStores(t *testing.T) {
-	c := threeJobs(t)
-	c.Sharer.ShortOfCores = func() bool { return true }
-	require.Len(t, sentFor(t, c, `sum(load{job="small",host!="%d"})`), 1)
-}
-
 func TestAnOperatorOverManySharedRowsWaitsForACore(t *testing.T) {
 	c := threeJobs(t)
 	c.Sharer = root.NewSharer(0, 1<<30, nil)

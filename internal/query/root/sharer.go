@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/lru"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/steps"
-	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 )
@@ -28,9 +27,8 @@ const (
 	// A row's labels cost as much to fetch as rowPoints of its points.
 	rowPoints = 100
 	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs more than a fragment does the cluster.
+	// A narrow fragment is worth as many as any, since a crowd would soon fill its few stores.
 	rowsPerShard, mostRows = 128, 8192
-	// A call to a store costs this node as much as rowsPerCall do.
-	rowsPerCall = 48
 	// A shard declines before it selects anything, if its index has over mostCandidates series to go through.
 	mostCandidates = 8192
 	// sharedPrice is the most that the rows may cost each shard, in seconds.
@@ -44,10 +42,6 @@ const (
 // A Sharer decides which rows the queries of one node share (share.go). It goes by rent or buy: rows are fetched
 // once the fragments that they would have saved lately have cost as much as they will. It is safe for concurrent use.
 type Sharer struct {
-	// ShortOfCores, unless it is nil, reports whether the node's work is waiting for cores. Only fragments wait their
-	// turn and can be refused. So nothing is shared then that would cost this node more than a fragment.
-	ShortOfCores func() bool
-
 	leastDemand float64
 	mostBytes   int64
 	outcomes    *prometheus.CounterVec
@@ -91,15 +85,6 @@ func NewSharer(leastDemand float64, mostBytes int64, registerer prometheus.Regis
 	}
 }
 
-// affordedRows returns how many rows a query may go through just now, in place of a fragment that would ask some of all shards.
-// With cores to spare, a narrow fragment is worth as many as any, since a crowd would soon fill its few stores.
-func (s *Sharer) affordedRows(asked, shards int) int64 {
-	if s.ShortOfCores != nil && s.ShortOfCores() {
-		return min(int64(rowsPerCall*(asked/topology.Replicas)), mostRows)
-	}
-	return min(int64(rowsPerShard*shards), mostRows)
-}
-
 // A choice is a widening whose rows are worth fetching, if they are no more than mostSeries.
 type choice struct {
 	plan.Widening
@@ -125,7 +110,7 @@ func (s *Sharer) choose(p *plan.Plan, scan *plan.Node, g steps.Grid, sealed bool
 	// With churn, a longer range has more series.
 	days := uint64(bits.Len64(uint64((g.End() - g.Start) / (24 * time.Hour).Milliseconds())))
 	bytes := min(s.mostBytes, stores.bytes())
-	fits := min(s.affordedRows(asked, stores.Shards()), limits.Series, bytes/int64(8*(g.Len+rowPoints)))
+	fits := min(int64(rowsPerShard*stores.Shards()), mostRows, limits.Series, bytes/int64(8*(g.Len+rowPoints)))
 
 	s.mu.Lock()
 	defer s.mu.Unlock()

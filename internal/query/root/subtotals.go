@@ -34,7 +34,7 @@ func (r *root) fromSubtotals(ctx context.Context, n *plan.Node, g steps.Grid) (*
 	}
 	sharer := r.from.Sharer
 	if r.plan.Grid.Aligned() && g.Aligned() {
-		if s := r.plan.Subtotals(n, true); s != nil && sharer.wants(r.plan, s, g) && sharer.affordedRows(r.stores.askedBy(r.plan, n, g), r.stores.Shards()) >= queryGroups {
+		if s := r.plan.Subtotals(n, true); s != nil && sharer.wants(r.plan, s, g) {
 			reader := r.from.Reader
 			reader.Refreshing, reader.Role = true, r.plan.RoleOf(n)
 			value, _, err := r.from.Cache.Reuse(ctx, reader, *s.Finer.Key, g, func(ctx context.Context, missing steps.Grid) (cache.Value, error) {

@@ -81,3 +81,15 @@ func TestACrowdSharesTheSubtotalsOfALargeJob(t *testing.T) {
 		require.Empty(t, sentFor(t, c, `sum(load{job="large",zone!="%d"})`))
 	})
 }
+
+func TestSubtotalsComeBeforeRowsOnlyWhereFewShardsAreAsked(t *testing.T) {
+	for shards, want := range map[int]string{6: `sum by (zone) (load)`, 15: `load`} {
+		c := querytest.New(t, shards, 0)
+		c.Sharer, c.Summarized = root.NewSharer(0, 1<<30, nil), false
+		c.Load([]promql.Sample{{Metric: labels.FromStrings("__name__", "load", "zone", "a"), F: 1}})
+		_, err := c.Ask(suite.Query{Text: `sum(load{zone!="b"})`, End: 120_000, Step: 15_000})
+		require.NoError(t, err)
+		require.Len(t, c.Sent, 1)
+		require.Equal(t, want, c.Sent[0].String())
+	}
+}
