@@ -26,8 +26,9 @@ const (
 )
 
 // liveCluster has shards with as many series as those of the lab's `standin`, numbered in the order of their arrival,
-// and together too many for the processor's caches: an hour in one block, five flushes after it, and a head. One
-// region is 20 minutes late. The metrics that no query reads have just one sample in each flush, which saves minutes.
+// and together too many for the processor's caches: an hour in one block, 16 minutes in another, and the rest in a head. One
+// region is 20 minutes late. The metrics that no query reads have just two samples in each flush, which saves minutes.
+// Reads are pinned before the last half second of samples.
 func liveCluster(b *testing.B) cluster {
 	const shards = 15
 	fleet, err := dataset.New(dataset.Spec{Size: "medium", Seed: 1, End: benchStart, History: 60 * minute})
@@ -47,14 +48,24 @@ func liveCluster(b *testing.B) cluster {
 	}
 	var ts []int64
 	var vs []float64
-	for from, to := int64(0), int64(benchStart); ; from, to = to+1, min(benchNow, to+270_000) {
+	from := int64(0)
+	for entry, to := range []int64{benchStart, benchStart + 16*minute, benchNow - 500, benchNow} {
+		for i := range c.Shards {
+			if shard := &c.Shards[i]; entry == 1 || entry == 2 {
+				shard.Samples.Cut(samples.Checkpoint{})
+				require.NoError(b, shard.Samples.Flush())
+			} else if entry == 3 {
+				shard.Samples.BeginEntry(2)
+				shard.Pin = 1
+			}
+		}
 		for i, s := range all {
 			since, until := from, to
 			if late[i] {
 				since, until = max(from-20*minute, 0), to-20*minute
 			}
 			if !read[i] {
-				since = max(since, until-dataset.Interval)
+				since = max(since, until-2*dataset.Interval)
 			}
 			ts, vs = s.Append(ts[:0], vs[:0], since, until)
 			for j, t := range ts {
@@ -63,14 +74,9 @@ func liveCluster(b *testing.B) cluster {
 				}
 			}
 		}
-		if to == benchNow {
-			return c
-		}
-		for _, shard := range c.Shards {
-			shard.Samples.Cut(samples.Checkpoint{})
-			require.NoError(b, shard.Samples.Flush())
-		}
+		from = to + 1
 	}
+	return c
 }
 
 // BenchmarkFragment times what a store does for a cached dashboard or a rule: the newest steps.

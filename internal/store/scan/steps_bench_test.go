@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/lab/dataset"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/test/suite"
@@ -19,11 +20,14 @@ func BenchmarkRecentSteps(b *testing.B) {
 	c := liveCluster(b)
 	const flagship, late = `sum by (region) (rate(http_requests_total[5m]))`, 20 * minute
 	const filtered = `sum by (route) (rate(http_requests_total{status="$status",method="$method"}[5m]))`
+	const ofRegion = `sum by (route) (rate(http_requests_total{region="$region"}[5m]))`
+	const join = `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`
 	for _, q := range []struct {
 		name, text       string
 		steps, step, ago int64
 	}{
 		{"rate", flagship, 1, 0, 0},
+		{"rate", flagship, 1, 0, 6 * minute}, // in the head and a block
 		{"rate", flagship, 1, 0, late},
 		{"rate", flagship, 2, minute / 4, 0},
 		{"rate", flagship, 2, 10 * minute, late},
@@ -34,6 +38,10 @@ func BenchmarkRecentSteps(b *testing.B) {
 		{"rate", flagship, 61, minute / 4, 0},
 		{"rate", flagship, 241, minute / 4, 0},
 		{"filtered", filtered, 1, 0, 0},
+		{"filtered", filtered, 1, 0, 6 * minute},
+		{"region", ofRegion, 1, 0, 0},
+		{"region", ofRegion, 1, 0, 6 * minute},
+		{"join", join, 1, 0, 0},
 		{"filtered", filtered, 10, minute / 2, late},
 		{"selector", `max(http_requests_total)`, 1, 0, 0},
 		{"selector", `max(http_requests_total)`, 10, minute / 2, late},
@@ -45,11 +53,11 @@ func BenchmarkRecentSteps(b *testing.B) {
 			var requests [][]byte
 			for _, status := range []string{"200", "400", "404", "500", "503"} {
 				for _, method := range []string{"GET", "POST"} {
-					text := strings.NewReplacer("$status", status, "$method", method).Replace(q.text)
+					text := strings.NewReplacer("$status", status, "$method", method, "$region", dataset.Region(1+len(requests))).Replace(q.text)
 					if text == q.text && len(requests) > 0 {
 						break
 					}
-					_, err := c.Query(suite.Query{Text: text, Start: benchEnd - q.ago, End: benchEnd - q.ago})
+					_, err := c.Query(suite.Query{Text: text, Start: benchNow - q.ago, End: benchNow - q.ago})
 					require.NoError(b, err)
 					last := c.Sent[len(c.Sent)-1]
 					g := last.Grid
