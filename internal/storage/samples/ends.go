@@ -34,16 +34,14 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 		reach, cells = chunk.EndsReach, r.cells
 	}
 	r.locate(ids, reach, e.Overlaps)
-	r.prefetchRecords(ids)
+	r.prefetchSlots()
+	written := r.written(ids)
 	added := 0
 	addTablesBefore := func(place int) (err error) {
 		for ; added < len(cells) && cells[added].first.place < place && err == nil; added++ {
 			err = r.addTableEnds(&cells[added], e)
 		}
 		return err
-	}
-	for _, s := range r.slots {
-		s.prefetch()
 	}
 	for i, b := range r.blocks {
 		if err := addTablesBefore(b.place); err != nil {
@@ -59,7 +57,7 @@ func (r *Reader) Ends(ids []ID, e *chunk.Ends) (err error) {
 	if err := addTablesBefore(len(r.cursors)); err != nil {
 		return err
 	}
-	if err := r.addShownEnds(ids, e); err != nil {
+	if err := r.addShownEnds(ids, written, e); err != nil {
 		return err
 	}
 	for i, h := range r.slotHeads {
@@ -79,13 +77,13 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 		// Neighbours share their sectors, so more of those can be on their way.
 		if asked <= i+2 && asked < len(places) {
 			n := min(2, len(places)-asked)
-			if far := asked + lookAhead; far <= len(places) && uint32(places[far-1].entry-places[asked].entry) < 2*lookAhead && len(b.at(p)) <= chunk.PrefetchedWhole {
+			if far := asked + lookAhead; far <= len(places) && areClose(places[asked:far]) {
 				n = lookAhead
 			}
 			b.prefetch(places[asked : asked+n])
 			asked += n
 		}
-		if b.entries.At(int(p.entry)).maxT&histogramRun != 0 {
+		if p.histograms {
 			e.Skip(int(p.series))
 			continue
 		}
@@ -96,41 +94,5 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 		}
 		e.AddChunk(int(p.series), data)
 	}
-	return nil
-}
-
-// addHeadEnds takes a slot for each series.
-func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) error {
-	r.lines = h.fetchColumns(slots, r.lines)
-	var f slotFloats
-	for i, first := range slots {
-		switch {
-		case first == nil:
-		case first.spilled():
-			if err := r.addSpilledEnds(h, ids[i], i, e); err != nil {
-				return err
-			}
-		default:
-			for s := range h.chain(first) {
-				f.readFrom(h, s)
-				f.addEnds(i, e, r)
-			}
-		}
-	}
-	return nil
-}
-
-// addSpilledEnds copies and sorts what a head has of a series, which is number i of its batch.
-func (r *Reader) addSpilledEnds(h *head, id ID, i int, e *chunk.Ends) error {
-	r.clear()
-	if err := h.read(id, r); err != nil {
-		return err
-	}
-	if len(r.runs) > 0 {
-		e.Skip(i)
-		return nil
-	}
-	r.sortFloats()
-	e.AddSamples(i, r.T, r.V)
 	return nil
 }

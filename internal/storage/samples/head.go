@@ -211,6 +211,16 @@ func (h *head) placeInOrder(id ID) int {
 	return -1
 }
 
+// prefetchNumbers has the processor fetch the numbers of some series' slots. It returns its scratch space.
+func (h *head) prefetchNumbers(ids []ID, lines []uintptr) []uintptr {
+	lines = lines[:0]
+	for _, id := range ids {
+		lines = append(lines, addressOf(h.table.page(id))+unsafe.Offsetof(headPage{}.slots)+uintptr(id%pageIDs)*unsafe.Sizeof(headPage{}.slots[0]))
+	}
+	prefetchLines(lines)
+	return lines
+}
+
 // appendSlots appends the first slot of each of some series. If one has not been written to, that is nil or
 // an empty slot. places has, for the first few, where each is in h.order, or -1.
 func (h *head) appendSlots(dst []*slot, ids []ID, places []int32) []*slot {

@@ -17,9 +17,7 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 		r.addCellCursors(timeRange{math.MinInt64, math.MaxInt64})
 	}
 	r.locate(ids, reach, func(mint, maxt int64) bool { return mint <= r.MaxT && r.MinT <= maxt })
-	for _, s := range r.slots {
-		s.prefetch()
-	}
+	r.prefetchSlots()
 	r.soles = slices.Grow(r.soles[:0], len(r.firsts))[:len(r.firsts)]
 	for i, b := range r.blocks {
 		r.prefetchBlock(&b.leasedBlock, r.firsts[i*len(ids):][:len(ids)], r.soles[i*len(ids):][:len(ids)])
@@ -36,8 +34,17 @@ func (r *Reader) prefetch(ids []ID, reach chunk.Reach) {
 	for i, h := range r.slotHeads {
 		r.lines = h.fetchColumns(r.slots[i*len(ids):][:len(ids)], r.lines)
 	}
-	r.prefetchRecords(ids)
+	r.written(ids)
 	r.prefetched, r.prefetchedRead, r.prefetchedReach = append(r.prefetched, ids...), 0, reach
+}
+
+func (r *Reader) prefetchSlots() {
+	lines := r.lines[:0]
+	for _, s := range r.slots {
+		lines = append(lines, addressOf(s))
+	}
+	prefetchLines(lines)
+	r.lines = lines
 }
 
 // slotOf is h.slot, but for the series of a prefetched batch that is being read it needs no look-up. It may return an empty slot.
@@ -157,6 +164,7 @@ func (r *Reader) locate(ids []ID, reach chunk.Reach, wanted func(mint, maxt int6
 		if wanted(h.minT.Load(), h.maxT.Load()) {
 			r.numbers = slices.Grow(r.numbers[:0], len(ids))[:len(ids)]
 			followed := r.follow(len(h.order), func(i int) ID { return h.order[i] }, ids, r.numbers, h.placeInOrder)
+			r.lines = h.prefetchNumbers(ids[followed:], r.lines)
 			r.slotHeads, r.slots = append(r.slotHeads, h), h.appendSlots(r.slots, ids, r.numbers[:followed])
 		}
 	}
@@ -223,26 +231,31 @@ func (r *Reader) follow(size int, order func(int) ID, ids []ID, places []int32, 
 	return len(ids)
 }
 
-// A place is an entry of a block that one series of a batch has.
-type place struct{ series, entry int32 }
+// A place is the data of an entry of a block that one series of a batch has. With it, the block's tables need not be verified again.
+type place struct {
+	start, end uint64
+	series     int32
+	histograms bool
+}
 
 // at returns the data at a place, which only a mapped.Window may read.
-func (b *leasedBlock) at(p place) []byte { return b.unchecked(int(p.entry), int(p.entry)) }
+func (b *leasedBlock) at(p place) []byte { return b.data[p.start:p.end] }
 
 // prefetch asks for a few places.
 func (b *leasedBlock) prefetch(places []place) {
-	if len(places) == 0 {
+	if len(places) > 0 && areClose(places) {
+		chunk.Prefetch(b.data[places[0].start:places[len(places)-1].end])
 		return
-	}
-	if first, last := int(places[0].entry), int(places[len(places)-1].entry); first <= last && last-first < 2*len(places) {
-		if data := b.unchecked(first, last); len(data) <= len(places)*chunk.PrefetchedWhole {
-			chunk.Prefetch(data)
-			return
-		}
 	}
 	for _, p := range places {
 		b.prefetchSectors(b.at(p))
 	}
+}
+
+// areClose reports whether some places are short, and lie nearly side by side.
+func areClose(places []place) bool {
+	first, last := places[0], places[len(places)-1]
+	return first.start < last.end && last.end-first.start <= uint64(len(places))*min(3*(first.end-first.start), chunk.PrefetchedWhole)
 }
 
 // placesIn takes the first entry of each series, and returns the entries that overlap [mint, maxt].
@@ -251,8 +264,9 @@ func (r *Reader) placesIn(b *leasedBlock, firsts []int32, mint, maxt int64) []pl
 	places := r.places[:0]
 	for i, first := range firsts {
 		for at := int(first); at >= 0; at = b.nextEntry(at) {
-			if from, to := b.entries.At(at).times(b.day); from <= maxt && mint <= to {
-				places = append(places, place{int32(i), int32(at)})
+			start, e := b.startOf(at), b.entries.At(at)
+			if from, to := e.times(b.day); from <= maxt && mint <= to {
+				places = append(places, place{start, e.end, int32(i), e.maxT&histogramRun != 0})
 			}
 		}
 	}
@@ -264,10 +278,10 @@ func (r *Reader) placesIn(b *leasedBlock, firsts []int32, mint, maxt int64) []pl
 func (r *Reader) want(b *leasedBlock, places []place) {
 	for rest := places; len(rest) > 0; {
 		n := 1 // entries in a row; a metric's are all one row
-		for n < len(rest) && rest[n].entry == rest[n-1].entry+1 {
+		for n < len(rest) && rest[n].start == rest[n-1].end {
 			n++
 		}
-		r.ahead.WantSectors(b.File, b.unchecked(int(rest[0].entry), int(rest[n-1].entry)))
+		r.ahead.WantSectors(b.File, b.data[rest[0].start:rest[n-1].end])
 		rest = rest[n:]
 	}
 }

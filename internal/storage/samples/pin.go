@@ -140,35 +140,47 @@ func (r *Reader) mayHide() bool {
 	return r.touched
 }
 
-// prefetchNewest has the processor fetch the number of each series' newest record, if findHidden will need that.
+// prefetchNewest has the processor fetch the number of each series' newest record, if written will need that.
 func (r *Reader) prefetchNewest(ids []ID) {
-	for i := 0; i < len(ids) && r.mayHide(); i++ {
-		if series := r.view.undo.series.page(ids[i]); series != nil {
-			prefetchAt(&series[ids[i]%pageIDs])
-		}
-	}
-}
-
-// prefetchRecords is the next stage, for those records.
-func (r *Reader) prefetchRecords(ids []ID) {
 	if !r.mayHide() {
 		return
 	}
-	u := r.view.undo
+	lines, series := r.lines[:0], &r.view.undo.series
 	for _, id := range ids {
-		series := u.series.page(id)
-		if series == nil {
-			continue
-		}
-		if n := series[id%pageIDs].Load(); n > r.view.shown {
-			if record := u.record(n); record != nil {
-				prefetchAt(record)
+		lines = append(lines, addressOf(series.page(id))+uintptr(id%pageIDs)*unsafe.Sizeof(newestRecords{}[0]))
+	}
+	prefetchLines(lines)
+	r.lines = lines
+}
+
+// written returns the places of the only series of a batch for which findHidden may find anything, and has the processor fetch
+// their newest records. The list is valid until the next call.
+func (r *Reader) written(ids []ID) []int {
+	places := r.writtenPlaces[:0]
+	if !r.mayHide() {
+		return places
+	}
+	u, shown := r.view.undo, r.view.shown
+	for i, id := range ids {
+		if series := u.series.page(id); series != nil {
+			if n := series[id%pageIDs].Load(); n > shown {
+				places = append(places, i)
+				prefetchAt(u.record(n))
 			}
 		}
 	}
+	if u.swept.Load() > shown { // Any series may have lost such a record.
+		places = places[:0]
+		for i := range ids {
+			places = append(places, i)
+		}
+	}
+	r.writtenPlaces = places
+	return places
 }
 
-func prefetchAt[T any](p *T) { chunk.Prefetch(unsafe.Slice((*byte)(unsafe.Pointer(p)), 1)) }
+// prefetchAt may be given nil.
+func prefetchAt[T any](p *T) { prefetchLines([]uintptr{addressOf(p)}) }
 
 // findHidden sets r.hidden to the times in the window at which a series has got samples since the view's pin.
 func (r *Reader) findHidden(id ID) (err error) {
@@ -242,11 +254,10 @@ func (r *Reader) hideHistograms() {
 
 // addShownEnds adds what the heads have of those of a located batch that have got samples since the view's pin, less those samples.
 // The later a read runs, the more such series it meets, so they must not cost much more. It takes them out of r.slots, and lists them in r.shown.
-func (r *Reader) addShownEnds(ids []ID, e *chunk.Ends) error {
-	if r.shown = r.shown[:0]; !r.mayHide() {
-		return nil
-	}
-	for i, id := range ids {
+func (r *Reader) addShownEnds(ids []ID, written []int, e *chunk.Ends) error {
+	r.shown = r.shown[:0]
+	for _, i := range written {
+		id := ids[i]
 		if err := r.findHidden(id); err != nil {
 			return err
 		}
@@ -277,16 +288,11 @@ func (r *Reader) addShownEnds(ids []ID, e *chunk.Ends) error {
 
 // skipHidden leaves to Read any others of the batch that have got such samples by now.
 func (r *Reader) skipHidden(ids []ID, e *chunk.Ends) error {
-	if !r.mayHide() {
-		return nil
-	}
-	shown := r.shown
-	for i, id := range ids {
-		if len(shown) > 0 && shown[0] == i {
-			shown = shown[1:]
+	for _, i := range r.written(ids) {
+		if _, shown := slices.BinarySearch(r.shown, i); shown {
 			continue
 		}
-		if err := r.findHidden(id); err != nil {
+		if err := r.findHidden(ids[i]); err != nil {
 			return err
 		}
 		if len(r.hidden) > 0 {

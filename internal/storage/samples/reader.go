@@ -51,11 +51,12 @@ type Reader struct {
 	tableCopies []byte
 
 	// These are for a pinned view.
-	whole        timeRange   // the window, which ReadThrough does not narrow
-	touched      bool        // something may have been written into it since the pin
-	checkedEdits uint64      // undoList.edits when that was last checked
-	hidden       []timeRange // see findHidden
-	shown        []int       // see addShownEnds
+	whole         timeRange   // the window, which ReadThrough does not narrow
+	touched       bool        // something may have been written into it since the pin
+	checkedEdits  uint64      // undoList.edits when that was last checked
+	hidden        []timeRange // see findHidden
+	shown         []int       // see addShownEnds
+	writtenPlaces []int       // see written
 
 	// These are scratch space for a batch of series.
 	ahead     mapped.ReadAhead
@@ -63,11 +64,13 @@ type Reader struct {
 	firsts    []int32 // each series' first entry in one of blocks, then in the next
 	places    []place
 	slotHeads []*head
-	slots     []*slot   // likewise
-	numbers   []int32   // of one head's slots
-	lines     []uintptr // of their columns
-	located   int       // series, in this view
-	scattered bool      // they are too far apart to follow
+	slots     []*slot               // likewise
+	numbers   []int32               // of one head's slots
+	lines     []uintptr             // of their columns
+	pieces    [rawWidth + 1][]piece // of those, by the width of their values
+	odd       []int                 // the series whose slots give no pieces
+	located   int                   // series, in this view
+	scattered bool                  // they are too far apart to follow
 
 	prefetched      []ID // the batch whose first entries firsts has, for each of blocks
 	prefetchedRead  int  // how many of it have been read since

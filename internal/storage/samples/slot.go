@@ -7,8 +7,6 @@ import (
 	"unsafe"
 
 	promvalue "github.com/prometheus/prometheus/model/value"
-
-	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 const slotSize = int(unsafe.Sizeof(slot{}))
@@ -47,32 +45,30 @@ func (st slotState) interval() int64 { return int64(st >> intervalShift) }
 func (s *slot) load() slotState { return slotState(s.state.Load()) }
 func (s *slot) spilled() bool   { return s.load()&hasSpill != 0 }
 
-// prefetch may be called on nil.
-func (s *slot) prefetch() {
-	if s != nil {
-		prefetchAt(s)
-	}
-}
-
 // fetchColumns brings the columns of some slots, which may be nil, into the processor's cache. It returns its scratch space.
 func (h *head) fetchColumns(slots []*slot, lines []uintptr) []uintptr {
-	const lineBytes = 64
 	lines = lines[:0]
 	for _, s := range slots {
-		if s == nil {
-			continue
-		}
-		n := s.load().len()
-		for _, c := range [...]column{column(s.times.Load()), column(s.values.Load())} {
-			if c != 0 {
-				first := uintptr(h.slabs.Load().items(c).first)
-				for at := 0; at < n*c.width().bytes(); at += lineBytes {
-					lines = append(lines, first+uintptr(at))
-				}
-			}
+		if s != nil {
+			lines = h.appendLines(lines, s)
 		}
 	}
 	loadLines(lines)
+	return lines
+}
+
+// appendLines appends the address of each line of the processor's cache in which a slot's columns have items.
+func (h *head) appendLines(lines []uintptr, s *slot) []uintptr {
+	const lineBytes = 64
+	n := s.load().len()
+	for _, c := range [...]column{column(s.times.Load()), column(s.values.Load())} {
+		if c != 0 {
+			first := uintptr(h.slabs.Load().items(c).first)
+			for at := 0; at < n*c.width().bytes(); at += lineBytes {
+				lines = append(lines, first+uintptr(at))
+			}
+		}
+	}
 	return lines
 }
 
@@ -92,46 +88,59 @@ func (f *slotFloats) readFrom(h *head, s *slot) {
 	f.firstT, f.firstV, f.times, f.values = s.firstT, s.firstV, slabs.items(times), slabs.items(values)
 }
 
+// clipPunctual finds the samples in [mint, maxt] of a slot that has some, and no column of times: from lo to hi. If there are none, lo > hi.
+func (st slotState) clipPunctual(firstT, mint, maxt int64) (lo, hi int) {
+	from, to := max(mint, firstT), min(maxt, firstT+int64(st.len()-1)*st.interval())
+	if from > to {
+		return 0, -1
+	}
+	interval := max(uint32(st.interval()), 1)
+	return int((uint32(from-firstT) + interval - 1) / interval), int(uint32(to-firstT) / interval)
+}
+
 // clip finds the samples in [mint, maxt]: from lo to hi, at the times first and last. If there are none, lo > hi.
 func (f *slotFloats) clip(mint, maxt int64) (lo, hi int, first, last int64) {
 	if f.len() == 0 {
 		return 0, -1, 0, 0
 	}
 	interval := f.interval()
-	hi, first = f.len()-1, f.firstT
-	last = first + int64(hi)*interval + f.times.sum(0, hi)
-	if max(first, mint) > min(last, maxt) {
+	if f.times.width == noWidth {
+		lo, hi = f.clipPunctual(f.firstT, mint, maxt)
+		return lo, hi, f.firstT + int64(lo)*interval, f.firstT + int64(hi)*interval
+	}
+	hi = f.len() - 1
+	last = f.firstT + int64(hi)*interval + f.times.sum(0, hi)
+	if max(f.firstT, mint) > min(last, maxt) {
 		return 0, -1, 0, 0
 	}
-	if f.times.width != noWidth {
-		for ; last > maxt; hi-- {
-			last -= interval + f.times.at(hi)
-		}
-		for ; first < mint; lo++ {
-			first += interval + f.times.at(lo+1)
-		}
-		return lo, hi, first, last
+	for ; last > maxt; hi-- {
+		last -= interval + f.times.at(hi)
 	}
-	if last > maxt {
-		hi = int(uint32(maxt-first) / uint32(interval))
+	// Scrapes are seldom late by much, so the search begins where the first would be if they were punctual.
+	if mint > f.firstT {
+		lo = min(int(uint32(mint-f.firstT)/uint32(interval)), hi)
 	}
-	if first < mint {
-		lo = int(uint32(mint-first-1)/uint32(interval)) + 1
+	first = f.firstT + int64(lo)*interval + f.times.sum(0, lo)
+	for ; lo > 0 && first > mint; lo-- {
+		first -= interval + f.times.at(lo)
 	}
-	return lo, hi, first + int64(lo)*interval, first + int64(hi)*interval
+	for ; first < mint; lo++ {
+		first += interval + f.times.at(lo+1)
+	}
+	return lo, hi, first, last
 }
 
-// valuesAt returns the values of two samples, of which lo is not the later.
-func (f *slotFloats) valuesAt(lo, hi int) (float64, float64) {
-	switch f.values.width {
+// valuesAt returns the values of two samples, of which lo is not the later, given that of the slot's first.
+func (c items) valuesAt(firstV float64, lo, hi int) (float64, float64) {
+	switch c.width {
 	case noWidth:
-		return f.firstV, f.firstV
+		return firstV, firstV
 	case rawWidth:
-		raw := itemsOf[float64](f.values, hi+1)
+		raw := itemsOf[float64](c, hi+1)
 		return raw[lo], raw[hi]
 	}
-	x := int64(f.firstV) + f.values.sum(0, lo)
-	return float64(x), float64(x + f.values.sum(lo, hi))
+	x := int64(firstV) + c.sum(0, lo)
+	return float64(x), float64(x + c.sum(lo, hi))
 }
 
 // decode appends the samples in [mint, maxt].
@@ -155,29 +164,6 @@ func (f *slotFloats) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64
 		addUp(newVs, f.values, lo, int64(f.firstV)+f.values.sum(0, lo), 0)
 	}
 	return ts, vs
-}
-
-// addEnds adds the samples to series i of e. It may overwrite r's series.
-func (f *slotFloats) addEnds(i int, e *chunk.Ends, r *Reader) {
-	const fewSteps = 2 // beyond which it is quicker to add up the columns once
-	if f.slotState&hasMarker != 0 || e.Grid.Len > fewSteps || e.Watches() && f.times.width != noWidth {
-		mint, maxt := e.Bounds()
-		if r.T, r.V = f.decode(mint, maxt, r.T[:0], r.V[:0]); len(r.T) > 0 {
-			e.AddSamples(i, r.T, r.V)
-		}
-		return
-	}
-	if e.Watches() {
-		if lo, hi, first, last := f.clip(e.Bounds()); lo <= hi {
-			e.WatchPunctual(i, first, last, f.interval())
-		}
-	}
-	for step := range e.Grid.Len {
-		if lo, hi, first, last := f.clip(e.Window(step)); lo <= hi {
-			firstV, lastV := f.valuesAt(lo, hi)
-			e.Add(i, step, hi-lo+1, first, last, firstV, lastV, f.slotState&hasDrop == 0)
-		}
-	}
 }
 
 // markerFlag returns the flag that a slot with this value needs.

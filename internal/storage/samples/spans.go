@@ -16,6 +16,7 @@ import (
 // heap when it is written to. So a series that gets no samples takes under two bytes of memory.
 type spans struct {
 	table  table[spanPage]
+	living bitmap        // has the word of each page, so that a selection need not look at the pages
 	count  atomic.Int64  // series alive
 	active atomic.Int64  // of those
 	next   atomic.Uint32 // the id that the next series gets
@@ -24,7 +25,7 @@ type spans struct {
 }
 
 type spanPage struct {
-	alive atomic.Uint64
+	alive *atomic.Uint64            // in spans.living
 	marks marks                     // the writer's own
 	owned bool                      // times is on the heap, and no checkpoint shares it; only the writer uses this
 	times atomic.Pointer[pageTimes] // nil while they are only in saved
@@ -78,10 +79,7 @@ func (s *spans) get(id ID) (first, last int64, alive bool) {
 }
 
 // alive reads no file.
-func (s *spans) alive(id ID) bool {
-	p := s.table.page(id)
-	return p != nil && p.alive.Load()&bit(id) != 0
-}
+func (s *spans) alive(id ID) bool { return s.living.has(id) }
 
 // overlaps reports whether a series may have samples in [mint, maxt].
 func (s *spans) overlaps(id ID, mint, maxt int64) bool {
@@ -128,7 +126,7 @@ func (s *spans) create(id ID) {
 }
 
 func (s *spans) addPage(base ID, alive uint64, times *pageTimes) *spanPage {
-	p := new(spanPage)
+	p := &spanPage{alive: s.living.makeWord(base)}
 	p.alive.Store(alive)
 	p.times.Store(times)
 	s.table.set(base, p)
@@ -159,6 +157,7 @@ func (s *spans) forget(expired func(id ID, last int64) bool) (forgotten int) {
 		s.setMarks(p, marks{p.marks.current & p.alive.Load(), p.marks.previous & p.alive.Load()})
 		if p.alive.Load() == 0 {
 			s.table.set(base, nil)
+			s.living.shrink(base)
 		}
 	}
 	s.count.Add(-int64(forgotten))

@@ -1,6 +1,7 @@
 package samples
 
 import (
+	"cmp"
 	"iter"
 	"math"
 	"math/bits"
@@ -95,7 +96,7 @@ func members(base ID, word uint64) iter.Seq[ID] {
 	}
 }
 
-// A bitmap is a set of ids that only grows. Its words lie side by side, so a pass over many series misses the processor's
+// A bitmap is a set of ids. Its words lie side by side, so a pass over many series misses the processor's
 // cache far less than if each word lay in its page of a table. It has one writer and any number of readers. The zero value is empty.
 type bitmap struct {
 	table table[[pageIDs]atomic.Uint64] // by the numbers of words
@@ -119,11 +120,31 @@ func (b *bitmap) around(id ID) uint64 {
 
 func (b *bitmap) has(id ID) bool { return b.around(id)&bit(id) != 0 }
 
-func (b *bitmap) add(id ID) {
+func (b *bitmap) add(id ID) { b.makeWord(id).Or(bit(id)) }
+
+func (b *bitmap) makeWord(id ID) *atomic.Uint64 {
 	if b.word(id) == nil {
 		b.table.set(id/pageIDs, new([pageIDs]atomic.Uint64))
 	}
-	b.word(id).Or(bit(id))
+	return b.word(id)
+}
+
+// shrink frees the words near an id if all of them are zero. They must not be written to afterwards.
+func (b *bitmap) shrink(id ID) {
+	words := b.wordsNear(id)
+	for i := range words {
+		if words[i].Load() != 0 {
+			return
+		}
+	}
+	b.table.set(id/pageIDs, nil)
+}
+
+var noWords [pageIDs]atomic.Uint64
+
+// wordsNear returns the words of the pageIDs pages among which is an id's.
+func (b *bitmap) wordsNear(id ID) *[pageIDs]atomic.Uint64 {
+	return cmp.Or(b.table.page(id/pageIDs), &noWords)
 }
 
 // words yields the bits of each page that has any, with its first id.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -50,10 +51,23 @@ func (v *View) Within(dst, ids []ID, mint, maxt int64) []ID {
 
 // appendPresent appends those of some ascending ids that are not forgotten, and are in stored or in a head of the window.
 func (v *View) appendPresent(dst, ids []ID, stored *index.Set, mint, maxt int64) []ID {
-	heads := v.appendHeads(make([]*head, 0, 4), mint, maxt)
-	for _, id := range ids {
-		if (stored.Has(id) || anyHas(heads, id)) && v.spans.alive(id) {
-			dst = append(dst, id)
+	const nearIDs = pageIDs * pageIDs
+	heads, written := v.appendHeads(make([]*head, 0, 4), mint, maxt), make([]*[pageIDs]atomic.Uint64, 0, 4)
+	for len(ids) > 0 {
+		near, living := ids[0]/nearIDs, v.spans.living.wordsNear(ids[0])
+		written = written[:0]
+		for _, h := range heads {
+			written = append(written, h.written.wordsNear(ids[0]))
+		}
+		for ; len(ids) > 0 && ids[0]/nearIDs == near; ids = ids[1:] {
+			id := ids[0]
+			word := stored.Word(id &^ (pageIDs - 1))
+			for _, words := range written {
+				word |= words[id/pageIDs%pageIDs].Load()
+			}
+			if word&living[id/pageIDs%pageIDs].Load()&bit(id) != 0 {
+				dst = append(dst, id)
+			}
 		}
 	}
 	return dst

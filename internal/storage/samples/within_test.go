@@ -43,3 +43,22 @@ func TestNoReaderSeesAForgottenSeries(t *testing.T) {
 		})
 	}
 }
+
+func TestExpiredSeriesLeaveNoWordsAndTheirNeighboursAreBorn(t *testing.T) {
+	const near = pageIDs * pageIDs
+	var s spans
+	for id := range ID(2*near + 10) {
+		s.create(id)
+		s.include(id, int64(id))
+	}
+	s.include(5, 10*near)
+	s.forget(func(_ ID, last int64) bool { return last < 3*near })
+	require.Nil(t, s.living.word(near))
+	require.Nil(t, s.living.word(2*near))
+	s.create(2*near + 10)
+	for id := range ID(3 * near) {
+		_, _, alive := s.get(id)
+		require.Equal(t, id == 5 || id == 2*near+10, alive, id)
+		require.Equal(t, alive, s.alive(id), id)
+	}
+}
