@@ -71,6 +71,8 @@ type Cluster struct {
 	// Delayed makes each reply take a time that follows from the seed. On a fake
 	// clock, that decides the order in which a query's goroutines go on.
 	Delayed bool
+	// Cramped has the stores lack the memory for each stage of a query, when they are first asked for it whole.
+	Cramped bool
 
 	// Sent are the fragments that the stores ran for the last query. Bytes counts those with
 	// their replies, and Largest is the memory of the largest merged partial.
@@ -339,7 +341,8 @@ type stores struct {
 	plan *plan.Plan
 	seed uint64
 
-	scatters int // failed ones too
+	scatters int   // failed ones too
+	tried    []int // the IDs of stages
 }
 
 func (s *stores) Shards() int { return len(s.Cluster.Shards) }
@@ -424,6 +427,11 @@ func (s *stores) check(f *plan.Fragment) error {
 	}
 	if s.plan == nil || f.Root == nil {
 		return nil
+	}
+	if s.Cramped && !slices.Contains(s.tried, f.Root.ID) {
+		if s.tried = append(s.tried, f.Root.ID); f.Cap.Series > 0 && f.Cap.Candidates == 0 && !f.SizeOnly {
+			return budget.NewPool("a cramped store", 1).Open().Fits(2)
+		}
 	}
 	if f.Only != nil {
 		// Late series are read on the grid of the others' partial, which may be from a query with another window.

@@ -69,6 +69,9 @@ func fuzzWorld(t *testing.T, seed uint64, tally map[verdict]int) (transcript []s
 		c.Options.Lookback, c.Limits.Thresholds, c.Delayed = lookback, thresholds, true
 	}
 	twin.Limits.TaskBytes = 64 << (seed % 6) // so that it shuffles nearly everything
+	if twin.Cramped = seed%5 == 4; twin.Cramped {
+		twin.Limits.TaskBytes = 0
+	}
 	reference := suite.NewPrometheus(t)
 	defer reference.Close()
 	reference.Load(samples)
