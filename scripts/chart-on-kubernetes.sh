@@ -44,7 +44,7 @@ start_control_plane() {
 	await kubectl get --raw /readyz
 	local shared=(--kubeconfig "$KUBECONFIG" --leader-elect=false --secure-port 0 --kube-api-qps 500 --kube-api-burst 500)
 	kube-controller-manager "${shared[@]}" --controllers statefulset,disruption,serviceaccount 2>controllers.log &
-	kube-scheduler "${shared[@]}" 2>scheduler.log &
+	kube-scheduler "${shared[@]}" --pod-max-in-unschedulable-pods-duration 10s 2>scheduler.log &
 	await kubectl get serviceaccount default
 	kubectl label namespace default pod-security.kubernetes.io/enforce=restricted
 	for zone in a b c; do
