@@ -26,3 +26,15 @@ which is a change of the log and of checkpoints that was not tried.
 
 Shards do not count by tenant, so the metric comes from the count that the limit already uses. If each query node counted, 20 nodes would have the stores do it 20 times.
 A node tells the others its count in the message about spent tokens, and that postpones theirs.
+
+## What relabelling costs
+
+`BenchmarkRelabelling`, on a busy machine, three runs each. Nothing was done to make it faster: it is Prometheus's own `relabel`, and only tenants that have rules pay.
+
+| Rules | Decoding a series of 8 labels |
+| --- | --- |
+| none | 124 to 134 ns |
+| one `drop` that matches nothing | 797 to 831 ns |
+| `drop_labels` of a label that every series has | 1,760 to 1,917 ns |
+
+Saving the manual's file in 33 other ways found one real fault. An empty file, as a failed export leaves, dropped every override on all nodes at once, and so could shorten a retention. It is now refused unless nothing was overridden.

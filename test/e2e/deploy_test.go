@@ -89,8 +89,8 @@ func TestDashboardAndAlerts(t *testing.T) {
 
 	awaitValue(t, monitor, "count("+alerts["FanoutTenantNearLimit"]+")", 1)
 	for alert, want := range map[string][]string{
-		"FanoutHAGroupCrowded":      {"crowd a", "crowd b", "crowd c"},
-		"FanoutHASenderInTwoGroups": {"crowd c", "own c"},
+		"FanoutHAGroupCrowded":      {"a/crowd a", "a/crowd b", "a/crowd c"},
+		"FanoutHASenderInTwoGroups": {"a/crowd c", "a/own c"},
 	} {
 		awaitValue(t, monitor, "count("+alerts[alert]+")", float64(len(want)))
 		var named []string
@@ -100,7 +100,7 @@ func TestDashboardAndAlerts(t *testing.T) {
 		require.ElementsMatch(t, want, named)
 	}
 
-	awaitValue(t, monitor, `max(fanout_ingest_ha_sender_leads{group="pair",sender="a"}) - max(fanout_ingest_ha_sender_leads{group="pair",sender="b"})`, 1)
+	awaitValue(t, monitor, `max(fanout_ingest_ha_sender_leads{group="a/pair",sender="a"}) - max(fanout_ingest_ha_sender_leads{group="a/pair",sender="b"})`, 1)
 
 	for i, alert := range []string{"FanoutShardShort", "FanoutShardLeaderless", "FanoutShardLost"} {
 		awaitValue(t, monitor, "absent("+alerts[alert]+")", 1)

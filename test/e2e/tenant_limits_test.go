@@ -23,7 +23,7 @@ func TestATenantsSeriesAreLimited(t *testing.T) {
 	changeSettings(t, c.Client, "--all-tenants", "--max-series", "1000")
 	require.Regexp(t, `a +100 `, changeSettings(t, c.Client, "--tenant", "a", "--max-series", "100"))
 	require.Equal(t, "2000000", settingsOf(c.Client).Values["max-series"])
-	for _, bad := range []string{"tenant=a/b&max-series=1", "tenant=a&retention=1d", "tenant=a&max-series=-1", "tenant=&max-series=1", "tenant=a", "max-running-queries=1"} {
+	for _, bad := range []string{"tenant=a/b&max-series=1", "tenant=a&late-window=1d", "all-tenants=true&retention=1d", "tenant=a&max-series=-1", "tenant=&max-series=1", "tenant=a", "max-running-queries=1"} {
 		require.Equal(t, http.StatusBadRequest, c.Do(http.MethodPatch, "/api/v1/settings?"+bad, nil).Code, bad)
 	}
 

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
@@ -131,3 +132,31 @@ func TestClaimsStayWithinTheirMemory(t *testing.T) {
 	require.LessOrEqual(t, len(c.newer)+len(c.older), 100)
 	require.False(t, c.admit(0, 1, 0, false), "one that is in use stays")
 }
+
+// BenchmarkRelabelling gives the time to decode one series of remote write, with each kind of rule.
+func BenchmarkRelabelling(b *testing.B) {
+	const series = 2000
+	var request prompb.WriteRequest
+	for i := range series {
+		l := labelsOfWords(fmt.Sprintf("metric_%d cluster=prod code=200 hash=abc instance=host-%d job=api namespace=shop route=/cart", i%50, i/50))
+		request.Timeseries = append(request.Timeseries, prompb.TimeSeries{Labels: prompb.FromLabels(l, nil), Samples: []prompb.Sample{{Timestamp: 1 << 40, Value: 1}}})
+	}
+	message, err := request.Marshal()
+	require.NoError(b, err)
+	for name, r := range map[string]*Relabeller{
+		"none": nil, "drop": relabellerOf(b, "[{source_labels: [__name__], regex: wild_.*, action: drop}]"), "drop_labels": relabellerOf(b, "", "hash"),
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				d := New(r.Before(new(idleSink), new(Dropped)), Source{Version: version.V4, Owner: "team"})
+				require.NoError(b, d.Fill(func() error { return d.Version1(message) }))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N)/series, "ns/series")
+		})
+	}
+}
+
+type idleSink struct{ resultSink }
+
+func (*idleSink) StartSeries(*Series) error        { return nil }
+func (*idleSink) Add(int64, float64, []byte) error { return nil }
