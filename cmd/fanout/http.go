@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
@@ -99,6 +100,26 @@ func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
 		}
 		fmt.Fprintln(w, "Fanout is Ready.")
 	}, "GET /-/ready", "GET /ready") // The second is Mimir's.
+}
+
+// openUsers takes the users from the flags, or else from their file.
+func (f *nodeFlags) openUsers(role topology.Role, g *gate.Gate, log *slog.Logger) (err error) {
+	if f.usersPath == "" {
+		return checkUsers(f.users, g)
+	}
+	if f.users.Restricted() || len(f.users.Bindings) > 0 {
+		return fmt.Errorf("--%s takes the place of --readers, --writers, --admins and --tenant-users: move those users into it", api.UsersFlag)
+	}
+	f.users.File, err = api.OpenUsers(f.usersPath, func(listed api.Users) error {
+		if role == topology.Query && len(listed.Bindings) > 0 && !f.users.HasTenants {
+			return errors.New("a user's tenants need --tenants, without which every user sees the same series")
+		}
+		return nil
+	}, log)
+	if err == nil {
+		g.UserOf = f.users.File.UserOf
+	}
+	return err
 }
 
 // checkUsers refuses permissions for users whose passwords nothing would check.

@@ -76,6 +76,7 @@ type nodeFlags struct {
 	join              []string
 	enableTopology    bool // on a query node
 	listen, rpcListen string
+	usersPath         string
 	adminListen       string // on a query node; may be empty
 	webConfig         string
 	externalPath      string // of a query node's --web.external-url
@@ -98,6 +99,7 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("admins", "A user who may do everything. If none of these three flags is given, every user may.").PlaceHolder("USER").StringsVar(&f.users.Admins)
 	cmd.Flag("tenant-users", "A user, and the only tenants that it may name; '*' for all. May be repeated. Users who are neither listed nor admins may then name none.").
 		PlaceHolder("'USER=TENANT|...'").SetValue(each(f.users.Bind))
+	cmd.Flag(api.UsersFlag, "Each user's roles, tenants and bearer tokens, in place of those four flags. It is followed as it changes.").PlaceHolder("FILE").SetValue(optional(&f.usersPath, typed.Path))
 	f.credentialFlags.add(cmd)
 	f.commonFlags.add(cmd)
 }
@@ -149,7 +151,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	if err != nil {
 		return fmt.Errorf("--web.config.file: %w", err)
 	}
-	if err := checkUsers(f.users, webGate); err != nil {
+	if err := f.openUsers(role, webGate, log); err != nil {
 		return err
 	}
 	rpcAddress := cmp.Or(f.rpcListen, self.RPC)

@@ -28,10 +28,16 @@ const (
 // everyone may do everything. The server in front has checked passwords.
 type Users struct {
 	Readers, Writers, Admins []string
+	// RuleEditors may use the API for rule groups, and nothing else.
+	RuleEditors []string
 	// Bindings has, by user, the tenants that it may name.
 	Bindings map[string][]string
 	// HasTenants says that a request which names a tenant is no operator's.
 	HasTenants bool
+	// File, unless it is nil, stands in for the lists and the bindings.
+	File *UsersFile
+
+	listed bool // they are from such a file, so a user has only what it is given
 }
 
 // Access says which requests the API takes.
@@ -44,7 +50,7 @@ type Access struct {
 }
 
 // Restricted reports whether users have different permissions.
-func (u Users) Restricted() bool { return len(u.Readers)+len(u.Writers)+len(u.Admins) > 0 }
+func (u Users) Restricted() bool { return u.listed || len(u.Readers)+len(u.Writers)+len(u.Admins) > 0 }
 
 func (u Users) allows(user string, p permission) bool {
 	users := map[permission][]string{reading: u.Readers, writing: u.Writers}[p]
@@ -70,8 +76,13 @@ func (u Users) require(p permission, h http.HandlerFunc) http.HandlerFunc {
 // check returns why a request lacks a permission, or nil. A web page has none but reading, whoever's
 // password its browser has kept.
 func (u Users) check(p permission, r *http.Request) error {
-	switch user, _, _ := r.BasicAuth(); {
-	case !u.allows(user, p):
+	u = u.inForce()
+	user, _, _ := r.BasicAuth()
+	editsRules := slices.Contains(u.RuleEditors, user) && strings.Contains(r.Pattern, " "+ruleGroupsPath)
+	switch allowed := editsRules || u.allows(user, p); {
+	case !allowed && u.listed:
+		return fmt.Errorf("the user %q has no role for this in this node's --%s", abridge(user), UsersFlag)
+	case !allowed:
 		return fmt.Errorf("the user %q is not among this node's %s", abridge(user), p)
 	case p != reading && fromWebPage(r):
 		return errors.New("a web page may only read, and this request's Origin or Sec-Fetch-Site header says that one sent it")

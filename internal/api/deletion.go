@@ -47,7 +47,7 @@ func (s *server) deleteSeries(c *call) error {
 	defer cancel()
 	series, err := s.Admin.DeleteSeries(ctx, lookup)
 	if series > 0 { // The selectors are left out, since they may have the very text that is to go.
-		s.Logger.Info("deleted series", "series", series, "tenant", c.tenants.String(), "user", c.client, "err", err)
+		s.logChange(c.Request, "deleted series", "series", series, "tenant", c.tenants.String(), "err", err)
 	}
 	if series > 0 || err == nil {
 		_, _, _ = gatherFor(s, c, methodDeleted, lookup, "", 0, func(ctx context.Context) (struct{}, error) { return struct{}{}, s.hearOfDeletion(ctx, lookup) }) // or else see leftovers

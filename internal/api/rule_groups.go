@@ -193,7 +193,7 @@ func (s *server) acceptEdit(c *call, group string, err error) error {
 	if err != nil {
 		return err
 	}
-	s.Logger.Info("a client has changed a rule group", "client", c.RemoteAddr, "method", c.Method, "tenant", c.tenants.String(), "namespace", c.PathValue("namespace"), "group", group)
+	s.logChange(c.Request, "a client has changed a rule group", "method", c.Method, "tenant", c.tenants.String(), "namespace", c.PathValue("namespace"), "group", group)
 	c.body.status = http.StatusAccepted
 	return c.replyWith(nil)
 }

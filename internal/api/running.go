@@ -134,6 +134,6 @@ func (s *server) cancelQuery(w http.ResponseWriter, r *http.Request) {
 		writeError(w, http.StatusNotFound, "not_found", s.Name+" is not running a query with that id: it may have ended, or be on another query node")
 		return
 	}
-	s.Logger.Info("cancelled a query", "id", id, "client", r.RemoteAddr)
+	s.logChange(r, "cancelled a query", "id", id)
 	w.WriteHeader(http.StatusNoContent)
 }

@@ -146,7 +146,7 @@ func (s *server) changeSettings(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.Logger.Info("a client has set the cluster's settings", "client", c.RemoteAddr, "given", c.Form.Encode(), "version", changed.Version)
+	s.logChange(c.Request, "a client has set the cluster's settings", "given", c.Form.Encode(), "version", changed.Version)
 	return s.showSettings(c)
 }
 

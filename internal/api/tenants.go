@@ -145,17 +145,29 @@ func (u *Users) Bind(text string) error {
 // isUnbound reports whether a user may name any tenant. Once some users are bound, one that was forgotten may name none.
 func (u Users) isUnbound(user string) bool {
 	own, bound := u.Bindings[user]
+	if u.listed {
+		return slices.Contains(own, AnyTenant) || len(u.Bindings) == 0 && !u.HasTenants
+	}
 	return len(u.Bindings) == 0 || slices.Contains(own, AnyTenant) || !bound && slices.Contains(u.Admins, user)
 }
 
+// bindingsDo is the subject and the verb of a sentence about the bindings.
+func (u Users) bindingsDo() string {
+	if u.listed {
+		return "--" + UsersFlag + " does"
+	}
+	return "--tenant-users do"
+}
+
 func (u Users) checkTenants(r *http.Request, scope tenant.Scope) error {
+	u = u.inForce()
 	user, _, _ := r.BasicAuth()
 	if u.isUnbound(user) {
 		return nil
 	}
 	for one := range scope.Each() {
 		if !slices.Contains(u.Bindings[user], one.String()) {
-			return fmt.Errorf("this node's --tenant-users do not give the tenant %q to the user %q", one, abridge(user))
+			return fmt.Errorf("this node's %s not give the tenant %q to the user %q", u.bindingsDo(), one, abridge(user))
 		}
 	}
 	return nil
@@ -163,8 +175,9 @@ func (u Users) checkTenants(r *http.Request, scope tenant.Scope) error {
 
 // checkOperator returns why a request may not see or change what is common to all tenants, or nil.
 func (u Users) checkOperator(r *http.Request) error {
+	u = u.inForce()
 	if user, _, _ := r.BasicAuth(); !u.isUnbound(user) {
-		return fmt.Errorf("this concerns all tenants, and this node's --tenant-users do not give them all to the user %q", abridge(user))
+		return fmt.Errorf("this concerns all tenants, and this node's %s not give them all to the user %q", u.bindingsDo(), abridge(user))
 	}
 	if names, err := tenancy.NamedBy(r.Header); u.HasTenants && (names != "" || err != nil) {
 		return errors.New("this concerns all tenants, so the request must name none")

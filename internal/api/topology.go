@@ -31,6 +31,6 @@ func (s *server) handOverTopology(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.Logger.Info("a client has handed over a topology", "client", c.RemoteAddr, "version", outcome.Version, "taken", outcome.Taken, "behind", len(outcome.Behind))
+	s.logChange(c.Request, "a client has handed over a topology", "version", outcome.Version, "taken", outcome.Taken, "behind", len(outcome.Behind))
 	return c.replyWith(outcome)
 }

@@ -6,6 +6,8 @@ import (
 	"math"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/promql/cardinality"
+	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/root"
 )
@@ -30,7 +32,6 @@ func (s *server) tsdbStatus(c *call) error {
 		l.MinT = c.timeOr("start", l.MaxT-headWindow.Milliseconds())
 	}
 	endAt(s.Now())
-	l.Limit = 2*limit + 200 // at least, from each shard, so that one near the end of the list is not missed
 	options := c.options()
 	return s.read(c, "", func(ctx context.Context) (query.Stats, error) {
 		if c.Form.Get("end") == "" {
@@ -40,29 +41,32 @@ func (s *server) tsdbStatus(c *call) error {
 			}
 			endAt(now)
 		}
-		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
+		tally, stats, err := s.tally(ctx, c, l, limit, options)
 		if err != nil {
-			return query.Stats{}, err
-		}
-		tally, err := root.Tally(ctx, l, read, c.account)
-		if err != nil {
-			return read.Stats(), err
+			return stats, err
 		}
 		values, estimated := tally.ValuesByLabel()
-		var pairs int64
-		for _, n := range values {
-			pairs += n
-		}
 		status := object{
-			"headStats":                   object{"numSeries": tally.Series, "numLabelPairs": pairs, "chunkCount": 0, "minTime": l.MinT, "maxTime": l.MaxT},
+			"headStats":                   object{"numSeries": tally.Series, "numLabelPairs": sum(values), "chunkCount": 0, "minTime": l.MinT, "maxTime": l.MaxT},
 			"seriesCountByMetricName":     tally.Metrics.Top(limit),
 			"seriesCountByJob":            tally.Jobs.Top(limit),
 			"seriesCountByLabelValuePair": tally.Pairs.Top(limit),
 			"labelValueCountByLabelName":  values.Top(limit),
 			"memoryInBytesByLabelName":    tally.BytesByLabel.Top(limit),
 		}
-		return read.Stats(), c.reply(func(e *encoder) { e.marshal(status) }, tallyWarnings(estimated, tally.LacksLabels), nil)
+		return stats, c.reply(func(e *encoder) { e.marshal(status) }, tallyWarnings(estimated, tally.LacksLabels), nil)
 	})
+}
+
+// tally counts the labels of a look-up's series, for lists of some length.
+func (s *server) tally(ctx context.Context, c *call, l plan.Lookup, limit int, options query.Options) (*cardinality.Tally, query.Stats, error) {
+	l.Limit = 2*limit + 200 // at least, from each shard, so that one near the end of the list is not missed
+	read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
+	if err != nil {
+		return nil, query.Stats{}, err
+	}
+	tally, err := root.Tally(ctx, l, read, c.account)
+	return tally, read.Stats(), err
 }
 
 // tallyWarnings says which numbers are not exact.

@@ -58,7 +58,7 @@ func (s *server) finishUpgrade(c *call) error {
 		if err := s.Admin.RaiseVersion(ctx, s.Query.Watcher, nodes.Target()); err != nil {
 			return err
 		}
-		s.Logger.Info("a client has finished an upgrade", "client", c.RemoteAddr, "clusterVersion", nodes.Target())
+		s.logChange(c.Request, "a client has finished an upgrade", "clusterVersion", nodes.Target())
 	}
 	for deadline := time.Now().Add(finishTimeout); nodes.Finished() != nil; nodes = s.surveyVersions(c.Context()) {
 		if time.Now().After(deadline) || c.Context().Err() != nil {

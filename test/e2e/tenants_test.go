@@ -59,6 +59,7 @@ var (
 	showsOwn = []string{
 		"query", "query_range", "series", "labels", "label/{name}/values", "metadata", "/federate", "read",
 		"rules", "alerts", "status/tsdb", "status/costs", "status/ha", "status/tenants", "settings",
+		"cardinality/label_names", "cardinality/label_values", "cardinality/active_series",
 		"/config/v1/rules", "/config/v1/rules/{namespace}", "/config/v1/rules/{namespace}/{group}",
 	}
 	// showsNone has those that have no tenant's names. Explain and queries have tests of their own below.
@@ -77,6 +78,9 @@ func askRoute(t *testing.T, c harness.Client, method, path string, at time.Time)
 	params := []string{"query", everything, "time", harness.Seconds(at), "start", harness.Seconds(at.Add(-2 * time.Minute)), "end", harness.Seconds(at), "step", "1", "stats", "all"}
 	if !strings.HasSuffix(path, "/rules") {
 		params = append(params, "match[]", everything, "limit", "1000")
+	}
+	if strings.Contains(path, "/cardinality/") {
+		params = []string{"selector", everything, "label_names[]", "__name__", "limit", "500"}
 	}
 	switch {
 	case path == "/api/v1/read":

@@ -12,6 +12,7 @@ import (
 	"net"
 	"net/http"
 	"path"
+	"strings"
 	"time"
 
 	toolkit "github.com/prometheus/exporter-toolkit/web"
@@ -34,6 +35,8 @@ const (
 type Gate struct {
 	// SenderLimited is called for each write that is refused for the rate limit. Set it before the first request.
 	SenderLimited func()
+	// UserOf, unless it is nil, returns the user that has a bearer token, or "". Every request then needs a token or a password. Likewise.
+	UserOf func(token string) string
 
 	file      configFile
 	passwords *passwords
@@ -102,8 +105,8 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.
 		w.Header().Set(name, value)
 	}
 	var err error
-	if len(config.Users) > 0 {
-		err = g.passwords.check(r, config.Users)
+	if len(config.Users) > 0 || g.UserOf != nil {
+		err = g.authenticate(r, config)
 	}
 	probe := len(r.RequestURI) <= longestProbe && (path.Base(r.URL.Path) == "healthy" || path.Base(r.URL.Path) == "ready")
 	if err == nil && !probe && !g.limiter.Allow() { // only now, so that strangers cannot use it up
@@ -132,6 +135,23 @@ func (g *Gate) serve(w http.ResponseWriter, r *http.Request, inner, probes http.
 	default: // On 401 or 429 Prometheus would drop its samples.
 		turnaway.Reply(w, r, http.StatusServiceUnavailable, err.Error())
 	}
+}
+
+// authenticate leaves the user of a request that passes in its basic auth, where the handlers look for it.
+func (g *Gate) authenticate(r *http.Request, config *toolkit.Config) error {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if g.UserOf != nil && strings.EqualFold(scheme, "Bearer") {
+		user := g.UserOf(strings.TrimSpace(token))
+		if user == "" {
+			return errStranger
+		}
+		r.SetBasicAuth(user, "")
+		return nil
+	}
+	if len(config.Users) == 0 {
+		return errStranger
+	}
+	return g.passwords.check(r, config.Users)
 }
 
 // setDeadlines ignores errors, which mean that the connection is closed.
