@@ -219,6 +219,14 @@ groups:
           runbook_url: https://github.com/fanoutdb/fanout/blob/main/docs/monitoring.md#fanoutcatchupstalled
           summary: "{{ $labels.instance }} catches up more slowly than writes arrive, and so never will. See fanout status."
 
+      - alert: FanoutBucketFailing
+        expr: sum by (job, instance, step) (increase(fanout_bucket_failures_total[90m])) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          runbook_url: https://github.com/fanoutdb/fanout/blob/main/docs/monitoring.md#fanoutbucketfailing
+          summary: "{{ $labels.instance }} keeps failing to {{ $labels.step }} in the bucket. See its log."
+
       - alert: FanoutDiskTrouble
         expr: |
           sum by (job, instance) (increase(fanout_samples_corruptions_total[1h])) > 0

@@ -397,6 +397,7 @@ Add a line here for each new entry; a test checks that.
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
 | [980](980-cut-shorter-retentions-out-of-shared-blocks.md) | Cut shorter retentions out of shared blocks |
 | [981](981-each-node-goes-by-its-own-file-but-for-retention.md) | Each node goes by its own file of overrides, but for retention |
+| [970](970-keep-cold-days-in-a-bucket-behind-stubs.md) | Keep cold days in a bucket, behind stubs |
 
 ## What the bugs taught
 

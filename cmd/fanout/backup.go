@@ -51,12 +51,17 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	var from typed.Location
 	cmd.Flag("from", placeHelp).PlaceHolder("DIR|BUCKET_URL").Required().SetValue(parsed(&from, typed.Place))
 	name := cmd.Flag("backup", "Which backup, if not the newest. All stores of a cluster must get the same.").PlaceHolder("NAME").String()
-	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").Required().SetValue(parsed(&id.data, typed.Path))
+	cmd.Flag("dir", "A new folder for `fanout up`; or with --name, that store's data folder.").SetValue(optional(&id.data, typed.Path))
+	var bucketFile string
+	cmd.Flag(bucketFlag, "First put back into this bucket the backup's objects that it lacks, or has damaged. Without --dir, do only that.").PlaceHolder("FILE").SetValue(optional(&bucketFile, typed.Path))
 	cmd.Flag("name", "Restore only this store of --topology.").StringVar(&id.name)
 	cmd.Flag("topology", "The cluster's topology, with the backup's shards. It may have split them since.").PlaceHolder("FILE").SetValue(optional(&id.topology, typed.Path))
 	return onlyIf(cmd, &id.data, func(ctx context.Context) error {
 		if (id.name == "") != (id.topology == "") {
 			return errors.New("give both --name and --topology, or neither")
+		}
+		if id.data == "" && (bucketFile == "" || id.name != "") {
+			return errors.New("required flag(s) '--dir' not provided")
 		}
 		source, err := place.Open(ctx, from)
 		if err != nil {
@@ -64,6 +69,9 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		}
 		c, err := backup.Load(ctx, source, *name)
 		if err != nil {
+			return err
+		}
+		if err := restoreObjects(ctx, c, source, bucketFile); err != nil || id.data == "" {
 			return err
 		}
 		if id.name == "" {
@@ -77,6 +85,25 @@ func restoreCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		fmt.Printf("%s is restored. %s\n", id.data, describe(c))
 		return nil
 	})
+}
+
+func restoreObjects(ctx context.Context, c *backup.Catalogue, from place.Place, bucketFile string) error {
+	if bucketFile == "" {
+		if len(c.Objects()) > 0 {
+			fmt.Printf("The backup's cold days need %d objects of the cluster's bucket. To put back any that it has lost, give --%s.\n", len(c.Objects()), bucketFlag)
+		}
+		return nil
+	}
+	to, err := place.OpenConfigured(bucketFile)
+	if err != nil {
+		return err
+	}
+	copied, err := c.RestoreObjects(ctx, from, to)
+	if err != nil {
+		return fmt.Errorf("not all objects of %s were put back: %w", c.Name(), err)
+	}
+	fmt.Printf("%s has all %d objects of backup %s, of which this run copied %d.\n", to, len(c.Objects()), c.Name(), copied)
+	return nil
 }
 
 func restoreStore(ctx context.Context, c *backup.Catalogue, from place.Place, id identityFlags) error {

@@ -50,10 +50,12 @@ func (f *commonFlags) logger() *slog.Logger {
 // storeFlags are the flags of a store that `fanout up` takes too.
 type storeFlags struct {
 	catchUpRate int64
+	bucket      bucketFlags
 }
 
 func (f *storeFlags) add(cmd flagger) {
 	cmd.Flag("catch-up-rate", "The most bytes a second that a store fetches from its peers to catch up.").Default("128MiB").SetValue(amount{&f.catchUpRate})
+	f.bucket.add(cmd)
 }
 
 // queryFlags are the settings of a query node that `fanout up` takes too.

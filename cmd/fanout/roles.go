@@ -46,10 +46,14 @@ func (f *storeFlags) open(n *node, flags settings.Values) (*service, error) {
 	if n.memory >= 512<<20 { // A smaller heap is near its limit, so the runtime would keep breaking huge pages up.
 		go hugepages.Keep()
 	}
+	bucket, err := f.bucket.open()
+	if err != nil {
+		return nil, err
+	}
 	s, err := store.Open(store.Config{
 		Dir: n.data, Name: n.name, Topology: n.current.Load(), Server: n.rpc, Peers: n.peers, Pool: n.pool,
 		HeadBytes: int64(n.memory) / 4, Flags: flags, Now: n.now, Logger: n.log, Registerer: n.registry,
-		CatchUpRate: f.catchUpRate, MarksDir: n.marksDir,
+		CatchUpRate: f.catchUpRate, MarksDir: n.marksDir, Bucket: bucket,
 	})
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 				return err
 			}
 		}
-		if err := cmp.Or(checkNewCluster(cfg.Dir, values), queries.check()); err != nil {
+		if err := cmp.Or(checkNewCluster(cfg.Dir, values), stores.bucket.check(values), queries.check()); err != nil {
 			return err
 		}
 		if cfg.Program, err = os.Executable(); err != nil {

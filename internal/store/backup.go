@@ -40,6 +40,9 @@ func (n *Node) openSnapshot(ctx context.Context, request []byte) ([]byte, error)
 			return nil, err
 		}
 		offered, err := n.raft.Offer(backupReader, open)
+		if err == nil {
+			offered.Objects, err = n.objectsOf(open.Shard, offered)
+		}
 		if err == nil || failure.KindOf(err) != failure.Unavailable {
 			offered.Mark = n.identity().Mark // after the offer, so that no file is newer
 			return snapshot.Encode(offered), err
@@ -54,6 +57,9 @@ func (n *Node) readSnapshot(ctx context.Context, request []byte) ([]byte, error)
 	read, err := snapshot.Decode[snapshot.Read](request)
 	if err != nil {
 		return nil, err
+	}
+	if read.Object.Key != "" {
+		return n.readObject(ctx, read)
 	}
 	return n.raft.Offers().Read(backupReader, read, func(path string) error {
 		// A backup must not keep what this disk has damaged, before the file's first piece or since.

@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
+	"github.com/fanoutdb/fanout/internal/store/bucket"
 )
 
 // The tests that need a whole cluster are outside the package, since storetest imports it.
@@ -94,4 +95,20 @@ func InitOldest(t *testing.T, layout *topology.Topology, name string) (dir strin
 
 func (n *Node) Decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
 	return n.decide(ctx, change)
+}
+
+func (n *Node) Name() string { return n.config.Name }
+
+// ObjectsInBackup takes what BackUp has returned.
+func (n *Node) ObjectsInBackup(t *testing.T, shard int, fill func(shard int, dir string) error) []snapshot.Object {
+	dir := t.TempDir()
+	require.NoError(t, fill(shard, dir))
+	objects, err := bucket.ObjectsIn(dir)
+	require.NoError(t, err)
+	return objects
+}
+
+// ReadThroughCache calls read until it lacks nothing of the bucket.
+func (n *Node) ReadThroughCache(ctx context.Context, read func() error) error {
+	return n.cache.Read(ctx, read)
 }

@@ -28,6 +28,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/replica/markfile"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+	"github.com/fanoutdb/fanout/internal/store/bucket"
 	"github.com/fanoutdb/fanout/internal/store/scan"
 	"github.com/fanoutdb/fanout/internal/store/sched"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -48,6 +50,8 @@ type Config struct {
 	CatchUpRate int64
 	// MarksDir is a directory in shared memory, or "" to keep no marks; see package markfile.
 	MarksDir string
+	// Bucket, unless its Place is nil, is where cold days are kept.
+	Bucket bucket.Options
 	// Flags are the settings that the store was started with. They count only in a new cluster.
 	Flags      settings.Values
 	Now        func() time.Time
@@ -72,7 +76,9 @@ type Node struct {
 	splitter   splitter
 	catchers   catchers
 	placer     placer
-	purges     chan struct{} // see samples.Options
+	bucket     *bucket.Worker // nil without one
+	cache      *mapped.Cache  // likewise
+	purges     chan struct{}  // see samples.Options
 	selections *scan.Selections
 	retentions *retention.Resolver
 	exemplars  *budget.Share
@@ -101,6 +107,7 @@ func Open(config Config) (*Node, error) {
 	n.settings.doubt, n.settings.deciding = make(chan struct{}, 1), make(chan struct{}, 1)
 	n.catchers.ctx, n.catchers.stop = context.WithCancel(context.Background())
 	n.catchers.shards = map[int]bool{}
+	n.openCache()
 	marks := n.openMarks()
 	raft := replica.Config{
 		Name:       config.Name,
@@ -147,6 +154,7 @@ func Open(config Config) (*Node, error) {
 	n.startSplitter()
 	n.config.Server.Handle(methodCatchUp, n.handleCatchUp)
 	n.startPlacer()
+	n.startBucket()
 	upgrade.Serve(config.Server, config.Peers.Version(), n.storedVersion)
 	upgrade.ServePairs(config.Server, n.countPairs)
 	if config.Registerer != nil {
@@ -176,6 +184,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		HeadBytes:     func() int64 { return n.headShare(id) },
 		Memory:        n.heads,
 		Purges:        n.purges,
+		Cache:         n.cache,
 		HA:            n.ha,
 		Logger:        n.config.Logger.With("shard", id),
 		Metrics:       n.metrics,
@@ -222,11 +231,12 @@ func (n *Node) Close() error {
 	n.splitter.close()
 	n.catchers.close()
 	n.placer.close()
+	n.bucket.Close()
 	n.settings.stop()
 	n.settings.running.Wait()
 	n.raft.HandOver(ctx)
 	n.queue.Close()
-	return errors.Join(n.raft.Close(), n.closeMarks())
+	return errors.Join(n.raft.Close(), n.closeMarks(), n.cache.Close())
 }
 
 // SetTopology splits shards, and moves replicas to and from this store, as t wishes.

@@ -67,9 +67,12 @@ var errSplit = errors.New("a shard split during the scan")
 
 // scan runs a fragment on those of the shards that this store can vouch for. All replicas of a
 // shard split at about the same time, so a scan that this spoils is not left to another.
-func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard, account *budget.Account) (scatter.Scan, error) {
+func (n *Node) scan(ctx context.Context, job scatter.Job, asked []scatter.Shard, account *budget.Account) (result scatter.Scan, err error) {
 	for {
-		result, err := n.scanOnce(ctx, job, asked, account)
+		err = n.cache.Read(ctx, func() (err error) {
+			result, err = n.scanOnce(ctx, job, asked, account)
+			return err
+		})
 		if err != errSplit {
 			return result, err
 		}

@@ -241,6 +241,9 @@ func (n *Node) handleSettings(ctx context.Context, request []byte) ([]byte, erro
 	if proposed.Version == 0 {
 		return nil, failure.New(failure.BadData, "the proposed settings have no version")
 	}
+	if err := n.checkLocalRetention(proposed); err != nil {
+		return nil, err
+	}
 	decided, err := n.decide(ctx, func(s settings.Settings) settings.Settings {
 		if proposed.Version == s.Version+1 {
 			return proposed
@@ -324,6 +327,9 @@ func (n *Node) firstSettings(id int) settings.Settings {
 		s.FoundedAt = s.ClusterVersion
 	} else {
 		s.Placement, s.HAHistory = 0, 0 // Release 0.3.0 would drop them.
+	}
+	if s.ClusterVersion < version.V4 || n.config.Bucket.Place == nil {
+		s.LocalRetention = 0
 	}
 	if id == settings.DecidingShard {
 		s = n.withRows(s)

@@ -42,6 +42,8 @@ const (
 	PlacementName = "placement"
 	// HAHistoryName is the name of the field that sets HAHistory.
 	HAHistoryName = "ha-history"
+	// LocalRetentionName is the name of the field that sets LocalRetention.
+	LocalRetentionName = "local-retention"
 )
 
 // These are the values of HAHistory.
@@ -57,6 +59,8 @@ type Settings struct {
 
 	Retention, LateWindow time.Duration
 	Retentions            Retentions // of tenants and selectors
+	// LocalRetention is the age from which a day is kept only in the bucket; 0 for none. It needs cluster version 4.
+	LocalRetention time.Duration
 
 	// These count the active series of one shard.
 	MaxSeries                           int64 // 0 is no limit
@@ -120,6 +124,11 @@ var Fields = []Field{
 		Name: RetentionName, Help: "How long samples are kept.",
 		Default: int64(30 * 24 * time.Hour), least: int64(MinLateWindow), isDuration: true,
 		in: func(s *Settings) *int64 { return (*int64)(&s.Retention) },
+	},
+	{
+		Name: LocalRetentionName, Help: "Days that are older than this are kept only in the stores' bucket; 0 for none.",
+		isDuration: true,
+		in:         func(s *Settings) *int64 { return (*int64)(&s.LocalRetention) },
 	},
 	{
 		// The default is what a Prometheus that is cut off can buffer.

@@ -4,7 +4,7 @@
 // checksum. Files are shared between backups and never change, so an attempt that fails harms no earlier one.
 //
 //	backups/TIME.json       a catalogue
-//	shards/N/RANDOM-NAME    a file of shard N
+//	shards/N/RANDOM-NAME    a file of shard N, or the copy of an object of the cluster's bucket (objects.go)
 //	running/TIME-RANDOM     a run that is under way (prune.go)
 package backup
 
@@ -46,6 +46,7 @@ type Job struct {
 	last    *Catalogue       // nil if there is no earlier backup
 	present map[string]int64 // the sizes of the place's files, by key
 	copied  atomic.Int64
+	objects objectCopies
 }
 
 // An Outcome is what a Job has done.
@@ -120,6 +121,7 @@ func (j *Job) survey(ctx context.Context, point api.BackupPoint, names []string)
 			return fmt.Errorf("%s has the backups of %w: choose another place", j.To, err)
 		}
 	}
+	j.objects.begin(j.last)
 	j.present, err = j.To.List(ctx, shardsPrefix)
 	return err
 }
@@ -179,6 +181,9 @@ func (j *Job) copyReplica(ctx context.Context, from source, open snapshot.Open, 
 			j.copied.Add(f.Size)
 		}
 		s.Files = append(s.Files, file)
+	}
+	if s.Objects, err = j.copyObjects(ctx, from, snapshot.Read{Shard: open.Shard, ID: snap.ID}, snap.Objects); err != nil {
+		return Shard{}, err
 	}
 	_, _ = from.call(ctx, snapshot.MethodClose, snapshot.Read{Shard: open.Shard, ID: snap.ID}) // or else it lapses
 	return s, nil

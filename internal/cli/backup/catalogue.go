@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/storage/place"
+	"github.com/fanoutdb/fanout/internal/store/bucket"
 )
 
 const (
@@ -58,6 +59,8 @@ type Shard struct {
 	Root  uint64 `json:",string"` // see api.ShardPoint
 	Base  []byte
 	Files []File
+	// Objects are copies of those in the cluster's bucket that the files need. Their names are their keys there.
+	Objects []File `json:",omitempty"`
 
 	// These are known only while the backup is made.
 	mark     version.Mark
@@ -116,7 +119,14 @@ func (c *Catalogue) files() (all []File) {
 	for _, s := range c.Shards {
 		all = append(all, s.Files...)
 	}
-	return all
+	return append(all, c.Objects()...)
+}
+
+func (c *Catalogue) leadsOutside() bool {
+	return slices.ContainsFunc(c.files(), func(f File) bool { return !plainKey.MatchString(f.Key) }) || slices.ContainsFunc(c.Shards, func(s Shard) bool {
+		return slices.ContainsFunc(s.Files, func(f File) bool { return !plainName.MatchString(f.Name) }) ||
+			slices.ContainsFunc(s.Objects, func(f File) bool { return !bucket.IsKey(f.Name) })
+	})
 }
 
 func (c *Catalogue) save(ctx context.Context, to place.Place) error {
@@ -164,7 +174,7 @@ func Load(ctx context.Context, from place.Place, name string) (*Catalogue, error
 		return nil, fmt.Errorf("%w: the catalogue of %s fails its checksum", errDamaged, name)
 	case c.Format < formatOffset+int(version.V1):
 		return nil, fmt.Errorf("backup %s is from before the first release: restore it with the build that made it, and copy the samples with `fanout import`", name)
-	case slices.ContainsFunc(c.files(), func(f File) bool { return !plainName.MatchString(f.Name) || !plainKey.MatchString(f.Key) }):
+	case c.leadsOutside():
 		return nil, fmt.Errorf("%w: the catalogue of %s names a file outside its folder", errDamaged, name)
 	}
 	if _, err := c.layout().Ranges(); err != nil {

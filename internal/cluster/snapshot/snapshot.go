@@ -37,6 +37,8 @@ type Snapshot struct {
 	Files []File
 	// Children are the shards that had split off by then. The snapshot lacks their series.
 	Children []int `json:",omitempty"`
+	// Objects are those of the cluster's bucket that the files refer to. Only a backup is told.
+	Objects []Object `json:",omitempty"`
 	// Mark tells a backup how new the files may be. Version 1 did not send it.
 	Mark version.Mark `json:",omitzero"`
 }
@@ -47,12 +49,21 @@ type File struct {
 	Size int64
 }
 
+// An Object is a file in the cluster's bucket. A key always names the same bytes.
+type Object struct {
+	Key  string
+	Size int64
+	Sum  uint64 `json:",string"` // XXH64
+}
+
 // A Read asks for the piece of a file that begins at Offset.
 type Read struct {
 	Shard    int
 	ID, Name string
 	Offset   int64
 	MaxBytes uint `json:",omitempty"` // if it is to be less than PieceBytes
+	// Object, if it is given, is read in place of a file.
+	Object Object `json:",omitzero"`
 }
 
 // Encode returns the bytes of a message.

@@ -48,7 +48,7 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		if !change.Retentions.IsZero() {
 			return settings.Settings{}, failure.New(failure.BadData, "the retention of a tenant or a selector needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", version.V4)
 		}
-		for _, name := range []string{"exemplar-memory", settings.PlacementName, settings.HAHistoryName} {
+		for _, name := range []string{"exemplar-memory", settings.LocalRetentionName, settings.PlacementName, settings.HAHistoryName} {
 			if value, given := change.Values[name]; given && value != now.Values()[name] {
 				return settings.Settings{}, failure.New(failure.BadData, "--%s needs cluster version %d, so nothing was changed: run `fanout upgrade --finish` first", name, version.V4)
 			}

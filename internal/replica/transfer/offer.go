@@ -131,6 +131,16 @@ func (x *Offers) Make(reader string, shard int, fill func(dir string) ([]byte, e
 	return o.Snapshot, nil
 }
 
+// Visit prolongs an open offer, and keeps its folder while look runs.
+func (x *Offers) Visit(reader string, r snapshot.Read, look func(dir string) error) error {
+	o := x.use(reader, r)
+	if o == nil {
+		return failure.New(failure.Unavailable, "the snapshot is no longer open")
+	}
+	defer x.release(o)
+	return look(filepath.Join(transitIn(x.dir), o.ID))
+}
+
 // use keeps the files of an open offer until release, and prolongs it. A reader would take a file that has gone for damage.
 func (x *Offers) use(reader string, r snapshot.Read) *offer {
 	x.mu.Lock()

@@ -98,7 +98,7 @@ func openCellFile(path string, blocks []*block) (_ *cellFile, err error) {
 	}
 	f.blocks = make([]*block, len(f.sources))
 	for _, b := range blocks {
-		if i := slices.Index(f.sources, filepath.Base(b.Path())); i >= 0 {
+		if i := slices.Index(f.sources, mapped.Unstubbed(filepath.Base(b.Path()))); i >= 0 {
 			f.blocks[i] = b
 		}
 	}

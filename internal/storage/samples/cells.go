@@ -189,6 +189,9 @@ func (r *Reader) addTableEnds(c *cellCursor, e *chunk.Ends) error {
 			continue
 		}
 		data := c.unchecked(tables[i].cellEntry)
+		if c.use.Lacks(data, true) {
+			continue
+		}
 		if err := r.makeRoomForTables(len(data)); err != nil {
 			return err
 		}
@@ -204,6 +207,10 @@ func (r *Reader) readTables(nth int) error {
 		t := &r.tables[at-1]
 		c := &r.cells[t.file]
 		data := c.unchecked(t.cellEntry)
+		if c.use.Lacks(data, true) {
+			at = t.next
+			continue
+		}
 		if used+len(data)+chunk.Slack > len(r.tableCopies) {
 			if err := r.makeRoomForTables(used + len(data)); err != nil {
 				return err

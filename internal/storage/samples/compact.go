@@ -111,7 +111,7 @@ func (db *DB) compact(ctx context.Context) error {
 		if len(segments) == 0 && err == nil {
 			segments, err = v.pickErasedLabels(live)
 		}
-		inputs := layout{segments: segments, blocks: pickMerge(v.blocks, int(db.flushes.Load())-db.quietFlushes)}
+		inputs := layout{segments: segments, blocks: pickMerge(localBlocks(v.blocks), int(db.flushes.Load())-db.quietFlushes)}
 		if err != nil {
 			v.Close()
 			return err

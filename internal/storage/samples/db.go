@@ -54,6 +54,8 @@ type Options struct {
 	Memory *budget.Share
 	// Purges holds a token for each purge that is under way. DBs may share it, and then take turns.
 	Purges chan struct{}
+	// Cache has what has been fetched of the blocks that are in a bucket: see cold.go.
+	Cache *mapped.Cache
 	// OnCorrupt is called on a goroutine of its own when an open DB finds a
 	// *CorruptError, and not again until after a Restore.
 	OnCorrupt func(error)
@@ -157,7 +159,8 @@ func (db *DB) install(loaded *layout, applied uint64) {
 	db.writer.undo.close()
 	db.former.dropAll()
 	loaded.undo = newUndoList(applied, &db.options)
-	db.writer = writer{undo: loaded.undo, spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor}
+	db.writer = writer{undo: loaded.undo, spans: loaded.spans, floor: loaded.floor, deleted: loaded.floor, unread: math.MinInt64}
+	db.writer.reader.localOnly = true
 	db.startHead(newHead(ID(loaded.spans.next.Load()), leastCapacity))
 	db.pending.Store(nil)
 	db.publish(func(l *layout) {

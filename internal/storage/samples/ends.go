@@ -87,6 +87,9 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 			e.Skip(int(p.series))
 			continue
 		}
+		if b.IsStub() && b.use.Lacks(b.at(p), false) {
+			continue
+		}
 		r.turn++
 		data, err := r.verified(b, b.at(p))
 		if err != nil {

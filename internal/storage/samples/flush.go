@@ -169,7 +169,7 @@ func (db *DB) claimShort(blocks []*block, h *head) []*block {
 		return nil
 	}
 	last := blocks[end-1 : end]
-	if b := last[0]; b.day != day || !b.shortWith(samples) || !b.worthMerging(samples) || !db.claim(last) {
+	if b := last[0]; b.day != day || b.IsStub() || !b.shortWith(samples) || !b.worthMerging(samples) || !db.claim(last) {
 		return nil
 	}
 	return last

@@ -39,7 +39,7 @@ func (v *View) Pin(index uint64) error {
 // Borrow reports whether reading some series in [mint, maxt] now gives the same samples through both views. If so,
 // the caller may use what has been read through the other.
 func (v *View) Borrow(other *View, ids []ID, mint, maxt int64) bool {
-	if !v.readsAs(other, ids, mint, maxt) {
+	if other.lease.Missing() != nil || !v.readsAs(other, ids, mint, maxt) {
 		return false
 	}
 	v.settling.note(other.Settled())

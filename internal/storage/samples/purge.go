@@ -78,7 +78,7 @@ func (db *DB) purgeForRoom(ctx context.Context) {
 func (v *View) pickPurge(live *spans) (_ *block, err error) {
 	defer v.Catch(debug.SetPanicOnFault(true), &err)
 	for _, b := range slices.Backward(v.blocks) {
-		if b.purged == live.forgetting+1 || b.minT < v.deleted && !v.purgeIsDue() {
+		if b.IsStub() || b.purged == live.forgetting+1 || b.minT < v.deleted && !v.purgeIsDue() {
 			continue
 		}
 		if !b.allAlive(live) {

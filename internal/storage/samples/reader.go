@@ -33,6 +33,7 @@ type Reader struct {
 	turn      uint64           // see mapped.Window
 	heads     []*head
 	runs      []native.Run  // of histograms: inside the window, and in order
+	localOnly bool          // it passes over stubs
 	wantsRuns bool          // or runs may lack those of blocks, which ReadHistograms would copy a second time
 	series    native.Series // of runs, where it is needed
 	wider     *Reader       // for ReadHistograms
@@ -195,6 +196,9 @@ func (r *Reader) Reset(v *View, mint, maxt int64) {
 	mint = max(mint, v.floor)
 	r.reset(nil, v.heads, mint, maxt)
 	for b := range v.blocksIn(mint, maxt) {
+		if r.localOnly && b.IsStub() {
+			continue
+		}
 		r.addCursor(b)
 		if r.refusal = r.reserve(0); r.refusal != nil {
 			break
@@ -327,7 +331,7 @@ func (r *Reader) verifyAtOnce(b *cursor, first int) error {
 			break
 		}
 	}
-	if from == through {
+	if from == through || b.use.Lacks(b.unchecked(from, through), false) {
 		return nil
 	}
 	_, err := r.verified(b, b.unchecked(from, through))
@@ -365,6 +369,9 @@ func (r *Reader) readData(b *cursor, e entry, start uint64) error {
 	}
 	if e.maxT&histogramRun != 0 && !r.wantsRuns && (r.inside(mint) || r.inside(maxt)) {
 		r.Histograms = true
+		return nil
+	}
+	if b.use.Lacks(b.data[start:e.end], false) {
 		return nil
 	}
 	if e.maxT&histogramRun == 0 {

@@ -18,14 +18,19 @@ func (db *DB) Deleted() int64 { return db.writer.deleted }
 //
 // Everything must have been flushed since the last Expire, Retire or Append. The caller repeats Expire afterwards.
 // After an error nothing that a reader or the writer can tell has changed.
-func (db *DB) Reopen(from int64) error {
+func (db *DB) Reopen(from int64) error { return db.reopen(from, nil) }
+
+// ReopenCold is Reopen for a DB that may have stubs. Those cannot be written again, so the floors of Retire stay.
+func (db *DB) ReopenCold(from int64) error { return db.reopen(from, db.Retired()) }
+
+func (db *DB) reopen(from int64, kept *retention.Floors) error {
 	w := &db.writer
 	if db.pending.Load() != nil || w.head.samples > 0 || db.durable.Load().floor != w.deleted || db.layout.Load().savedRetired != db.Retired() {
 		return errors.New("the sample store cannot be reopened before it is flushed")
 	}
 	for done, clean := false, map[*block]bool{}; !done; {
 		var err error
-		if done, err = db.dropDeleted(); done && err == nil {
+		if done, err = db.dropDeleted(); done && err == nil && kept == nil {
 			done, err = db.dropRetired(clean)
 		}
 		if err != nil {
@@ -36,7 +41,7 @@ func (db *DB) Reopen(from int64) error {
 		return err
 	}
 	w.deleted = from
-	db.publish(func(l *layout) { l.deleted, l.retired, l.savedRetired = from, nil, nil })
+	db.publish(func(l *layout) { l.deleted, l.retired, l.savedRetired = from, kept, kept })
 	return nil
 }
 
@@ -66,16 +71,16 @@ func (db *DB) trimSpans() (err error) {
 			case v.turns != nil && sourceOf(id).Sender != "":
 				p.writable(id).first.Store(max(first, v.deleted, floorOf(id)))
 			default:
-				p.writable(id).first.Store(v.firstInBlocks(id))
+				p.writable(id).first.Store(v.firstInBlocks(id, floorOf(id)))
 			}
 		}
 	}
 	return v.Verify()
 }
 
-func (v *View) firstInBlocks(id ID) int64 {
+func (v *View) firstInBlocks(id ID, from int64) int64 {
 	first := int64(math.MaxInt64)
-	for b := range v.blocksIn(math.MinInt64, math.MaxInt64) {
+	for b := range v.blocksIn(from, math.MaxInt64) {
 		if b.day > first {
 			break
 		}

@@ -145,7 +145,7 @@ func (v *View) hasRetired(i int, live *spans) (_ bool, err error) {
 // It passes over those that have expired samples, which will soon be dropped whole.
 func (v *View) pickRetired(live *spans) (_ *block, done bool, _ error) {
 	for i, b := range slices.Backward(v.blocks) {
-		if b.day >= v.savedRetired.Latest() || b.hasNoneOf == v.savedRetired || b.minT < v.deleted {
+		if b.IsStub() || b.day >= v.savedRetired.Latest() || b.hasNoneOf == v.savedRetired || b.minT < v.deleted {
 			continue
 		}
 		if has, err := v.hasRetired(i, live); has || err != nil {

@@ -29,6 +29,9 @@ func (db *DB) AppendSequence(id ID, c chunk.Chunk, samples int) (stored bool, er
 		return false, nil
 	}
 	if c.MinT <= last && c.MaxT >= first {
+		if c.MinT < w.unread {
+			return false, nil
+		}
 		if has, err := db.hasSample(id, c.MinT, c.MaxT); has || err != nil {
 			return false, err
 		}

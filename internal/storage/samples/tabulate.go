@@ -51,7 +51,7 @@ func (l *layout) pickCells(quiet int, floor int64) []*block {
 	open := -1 // the last group of settled days
 	for i, b := range l.blocks {
 		switch {
-		case !b.worthCells():
+		case !b.worthCells() || b.IsStub():
 		case !settled(i):
 			groups = append(groups, []*block{b})
 		case open >= 0 && b.day%cellPeriod != 0 && groups[open][len(groups[open])-1].day == b.day-dayMillis:

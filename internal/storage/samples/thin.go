@@ -65,7 +65,7 @@ func (v *View) pickThinning() *block {
 	horizon := v.horizon()
 	for _, b := range slices.Backward(v.blocks) {
 		times := v.thinnable([]*block{b}, horizon)
-		if times.isEmpty() || times.clip(b.thinned) == times {
+		if b.IsStub() || times.isEmpty() || times.clip(b.thinned) == times {
 			continue
 		}
 		own := timeRange{b.minT, b.maxT}

@@ -150,6 +150,7 @@ func (db *DB) View() *View {
 		files viewFiles
 	}{files: viewFiles{sharedLayout: l, db: db, next: next, turns: l.undo.turns.Load()}}
 	v.viewState, v.state = &v.state, viewState{viewFiles: &v.files, floor: l.floor}
+	v.lease.ReadThrough(db.options.Cache)
 	return &v.View
 }
 

@@ -63,6 +63,7 @@ const (
 	Conflict          // another value is there, and stays
 	Expired           // it is older than retention
 	Unknown           // there is no such series, or it has been forgotten
+	Unread            // only a read of cold days could tell, so it is not stored: see LeaveUnread
 )
 
 // writer is what only the writer touches.
@@ -73,6 +74,7 @@ type writer struct {
 	overdrawn  bool  // the head has taken memory that was not there
 	floor      int64 // earlier samples are hidden
 	deleted    int64 // earlier samples are gone, or go with the next flush; at most floor
+	unread     int64 // see LeaveUnread
 	forgotten  int64 // series, since the epoch began
 	expired    bool  // something on disk has been deleted since the last cut
 	forgot     bool  // Forget has been called since the last cut
@@ -214,14 +216,20 @@ func (db *DB) check(id ID, t int64, v value) (Outcome, error) {
 		return Unknown, nil
 	case t > last || t < first:
 		return Stored, nil
+	case t < db.writer.unread:
+		return Unread, nil
 	}
 	return db.compareAhead(id, t, last, v)
 }
 
 // compare reads what a series has at t. Only resends and gap fillers get here.
-func (db *DB) compare(id ID, t int64, v value) (_ Outcome, err error) {
-	view, r := db.View(), &db.writer.reader
+func (db *DB) compare(id ID, t int64, v value) (Outcome, error) {
+	view := db.View()
 	defer view.Close()
+	return db.writer.reader.compare(view, &db.writer.comparer, id, t, v)
+}
+
+func (r *Reader) compare(view *View, comparer *native.Comparer, id ID, t int64, v value) (_ Outcome, err error) {
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	r.wantsRuns = true
 	r.Reset(view, t, t)
@@ -233,7 +241,7 @@ func (db *DB) compare(id ID, t int64, v value) (_ Outcome, err error) {
 	case len(r.V) == 0 && !r.Histograms:
 		return Stored, nil
 	case len(r.V) > 0 && v.histogram == nil && math.Float64bits(r.V[0]) == math.Float64bits(v.float),
-		r.Histograms && v.histogram != nil && db.writer.comparer.StartsWith(&r.runs[0], v.histogram):
+		r.Histograms && v.histogram != nil && comparer.StartsWith(&r.runs[0], v.histogram):
 		return Duplicate, nil
 	}
 	return Conflict, nil

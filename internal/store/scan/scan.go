@@ -151,12 +151,19 @@ func (s *Scan) catch(wasPanicking bool, err *error) {
 	}
 }
 
-// verify returns an error if anything that the scan has read was damaged. No morsel may be running.
+// verify returns an error if anything that the scan has read was damaged, or has yet to be fetched from the bucket. No morsel may be running.
 func (s *Scan) verify() error {
+	var missing *mapped.Missing
 	for i, p := range s.parts {
-		if err := p.view.Verify(); err != nil {
+		err := p.view.Verify()
+		if own, lacks := err.(*mapped.Missing); lacks {
+			missing = own.With(missing)
+		} else if err != nil {
 			return failure.New(failure.Unavailable, "shard %d: %w", s.shards[i].ID, err)
 		}
+	}
+	if missing != nil {
+		return missing
 	}
 	return nil
 }

@@ -71,6 +71,7 @@ type outcome struct {
 	changedTable       bool
 	deleted            *deletion.Reply
 	tookStep           bool
+	unread             []unread
 }
 
 func (a *entryWriter) run(encoded []byte) error {
@@ -210,6 +211,8 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 		}
 	case samples.Expired:
 		return write.Expired, nil
+	case samples.Unread:
+		a.leaveUnread(r)
 	case samples.Unknown: // retention removed the series after the leader had looked up its id
 		a.receipt.Again = true
 	}

@@ -90,6 +90,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	earliest, latest := m.present(e)
 	clockTrusted := a.clockTrusted || m.seal.isNew()
 	m.advanceSeal(e, a.header, earliest)
+	a.advanceCold()
 	m.tombstones.follow(m.seal.through)
 	m.endGraves()
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
@@ -111,6 +112,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		err = commands[a.kind](&a, d.B)
 	}
 	m.nameLate()
+	a.noteColdChanges()
 	if len(m.changes.pending) == 0 {
 		m.written.Store(written)
 	}

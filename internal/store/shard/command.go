@@ -24,6 +24,8 @@ const (
 	kindStep        entryKind = 12 // a shardpb.Step. See standing.go
 
 	kindTable entryKind = 20 // a placementpb.Change. See table.go
+
+	kindOffload entryKind = 70 // a shardpb.Offload. See cold.go
 )
 
 // commands applies the body of each kind of entry, once the clocks, the seal and the settings have moved to that entry.
@@ -38,6 +40,8 @@ var commands = map[entryKind]func(a *entryWriter, body []byte) error{
 	kindStep:        (*entryWriter).takeStep,
 
 	kindTable: (*entryWriter).changeTable,
+
+	kindOffload: (*entryWriter).offload,
 }
 
 // command returns an entry whose body is a protobuf message.

@@ -50,7 +50,7 @@ func (r *Replica) DeletedAt() int64 { return r.machine.lastDeletion.Load().stamp
 
 // Purging reports whether the replica's files, its log or its snapshots may still have anything of a deleted series.
 func (r *Replica) Purging() bool {
-	return r.machine.db.Purging() || r.group.Status().ErasedThrough != r.machine.ErasedAt() || r.group.HasUnpurgedCopies()
+	return r.machine.db.Purging() || r.group.Status().ErasedThrough != r.machine.ErasedAt() || r.group.HasUnpurgedCopies() || r.machine.purgingCold()
 }
 
 // Survey says what a deletion would do, after every write that was acknowledged before the call. Unless below is 0, it looks only at lower ids.

@@ -32,6 +32,7 @@ type header struct {
 	findings        []uint64 // a finding for each record that has labels, or none if all are foundNothing
 	handover        bool     // the records are another shard's, which had kin of this one's: see handover.go
 	leaderConfirmed bool     // see Machine.confirmed
+	absentAsOf      uint64   // if not 0, the shard lacked the entry's samples at this index: see coldwrite.go
 }
 
 func (h header) encode(e *wire.Encoder) {
@@ -58,6 +59,7 @@ func (h header) encode(e *wire.Encoder) {
 		Findings:     h.findings,
 		Handover:     h.handover,
 		Confirmed:    h.leaderConfirmed,
+		AbsentAsOf:   h.absentAsOf,
 	})
 }
 
@@ -96,6 +98,7 @@ func decodeHeader(d *wire.Decoder) header {
 		handover:   p.Handover,
 
 		leaderConfirmed: p.Confirmed,
+		absentAsOf:      p.AbsentAsOf,
 	}
 }
 

@@ -181,7 +181,7 @@ func (c *catcher) handOver(ctx context.Context, families []family, homes map[fam
 		yield.Graves = append(yield.Graves, &shardpb.Grave{Key: f.key.Proto(), Hashes: []uint64{uint64(f.hash)}})
 	}
 	readAt, contents, lastEntries := c.machine.shown.Load().index, c.machine.db.Contents(), map[int]uint64{}
-	series, err := c.machine.readFamilies(leaving, homes, func(shard int, records []byte) error {
+	send := func(shard int, records []byte) error {
 		answer, err := c.call(ctx, shard, &shardpb.Call{Hashes: rangeProto(c.layout.Range(shard)), Question: &shardpb.Call_Handover{Handover: &shardpb.Handover{Records: records}}})
 		switch {
 		case err != nil:
@@ -192,6 +192,11 @@ func (c *catcher) handOver(ctx context.Context, families []family, homes map[fam
 			lastEntries[shard] = answer.Index
 		}
 		return nil
+	}
+	var series *shardpb.Deletion
+	err := c.machine.config.Cache.Read(ctx, func() (err error) {
+		series, err = c.machine.readFamilies(leaving, homes, send)
+		return err
 	})
 	if err != nil {
 		return err
@@ -283,7 +288,8 @@ func (r *Replica) takeOver(ctx context.Context, hashes topology.Range, records [
 	if m.shown.Load().stage == Behind {
 		return 0, failure.New(failure.Unavailable, "shard %d: %w", r.ID, errCatchingUp)
 	}
-	entry, unknown, err := m.prepare(records, write.Origin{Backfill: true, After: m.shown.Load().stamp, Range: hashes})
+	origin := write.Origin{Backfill: true, After: m.shown.Load().stamp, Range: hashes}
+	entry, unknown, err := m.prepare(records, origin)
 	if err != nil || len(unknown) > 0 {
 		return 0, errors.Join(err, errors.New("the records cannot be taken"))
 	}
@@ -291,6 +297,9 @@ func (r *Replica) takeOver(ctx context.Context, hashes topology.Range, records [
 		return 0, err
 	}
 	result, err := r.propose(ctx, entry)
+	if len(result.unread) > 0 {
+		result, err = r.decideUnread(ctx, origin, result)
+	}
 	isLost := func(r write.Refusal) bool { return r.Reason != write.Expired && r.Reason != write.Conflict }
 	if receipt := result.receipt; err == nil && (receipt.Moved || receipt.Again || slices.ContainsFunc(receipt.Refusals, isLost)) {
 		err = failure.New(failure.Unavailable, "shard %d has changed since it was asked for kin", r.ID)

@@ -26,7 +26,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // Config is what Open needs.
@@ -44,6 +46,7 @@ type Config struct {
 	HeadBytes     func() int64  // see samples.Options
 	Memory        *budget.Share // see samples.Options
 	Purges        chan struct{} // see samples.Options
+	Cache         *mapped.Cache // see samples.Options
 	HA            *budget.Share // the memory for the state of HA groups
 	// ExemplarMemory is charged for the exemplars, which are limited to an eighth of HeadBytes.
 	ExemplarMemory *budget.Share
@@ -115,6 +118,9 @@ type Machine struct {
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
 	table        atomic.Pointer[placement.Table]
 	lastDeletion atomic.Pointer[lastDeletion]
+
+	cold        atomic.Pointer[shardpb.Cold]
+	saveForCold atomic.Uint64 // see Replica.Save
 
 	tombstones      tombstones // only the goroutine that applies entries uses them
 	recentDeletions recentDeletions

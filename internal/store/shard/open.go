@@ -81,7 +81,7 @@ func (o Owner) check(dir string, meta []byte) error {
 // Open loads a shard's last checkpoint. A damaged one, or another shard's, is set aside, which
 // leaves a machine that waits to be restored from a peer.
 func Open(config Config) (*Machine, error) {
-	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, Purges: config.Purges, OnCorrupt: config.OnCorrupt}
+	options := samples.Options{Logger: config.Logger, Metrics: config.Metrics.samples, HeadBytes: config.HeadBytes, Memory: config.Memory, Purges: config.Purges, Cache: config.Cache, OnCorrupt: config.OnCorrupt}
 	if err := setAsideOutlived(config); err != nil {
 		return nil, err
 	}

@@ -32,7 +32,7 @@ type part interface {
 var parts = []part{
 	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, shorterPart{}, lapsePart{}, lineagePart{},
 	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, tablePart{},
-	tombstonesPart{}, fencePart{}, exemplarsPart{}, deletionPart{},
+	tombstonesPart{}, fencePart{}, exemplarsPart{}, coldPart{}, deletionPart{},
 }
 
 // A part embeds these to say that an operation leaves it as it is.

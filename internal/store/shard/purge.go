@@ -21,6 +21,7 @@ func (a *entryWriter) beginPurge() {
 	a.awaitFlush()
 	a.changes.forgetLabels()
 	exemplarsPart{}.erase(a, setOf(nil, 0))
+	a.purgeCold()
 	a.db.Erase(setOf(nil, 0))
 	a.lastDeletion.Store(&lastDeletion{a.index, a.lastDeletion.Load().stamp})
 }

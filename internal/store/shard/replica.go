@@ -183,6 +183,9 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	}
 	result, err := outcomeOf(propose(ctx, entry))
 	r.machine.counts.conclude(r.machine, granted, result.receipt.Fence)
+	if len(result.unread) > 0 {
+		result, err = r.decideUnread(ctx, origin, result)
+	}
 	if at := r.DeletedAt(); len(batch) == 0 && at != 0 && origin.After <= at { // It stands for exemplars, which may be of a deleted series.
 		result.receipt.Again = true
 	}

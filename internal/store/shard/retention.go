@@ -75,10 +75,11 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
 
 func (m *Machine) expireSamples() {
-	m.limiter.beforeExpiry(m.expiry.deleted)
-	if m.mayEndSeries(func() { m.db.Expire(m.expiry.hidden(), m.expiry.deleted) }) {
+	m.limiter.beforeExpiry(m.deletedBefore())
+	if m.mayEndSeries(func() { m.db.Expire(m.expiry.hidden(), m.deletedBefore()) }) {
 		m.makeRoom()
 	}
+	m.expireCold()
 }
 
 // inferLacksBefore stands in for expiry.lacksBefore in a checkpoint of release 0.3.0 or earlier. The DB's own bound is the
@@ -99,7 +100,11 @@ func (m *Machine) reopen() error {
 	if err := m.flushAll(); err != nil {
 		return err
 	}
-	if err := m.db.Reopen(m.expiry.deleted); err != nil {
+	reopen := m.db.Reopen
+	if m.cold.Load() != nil {
+		reopen = m.db.ReopenCold
+	}
+	if err := reopen(m.expiry.deleted); err != nil {
 		return err
 	}
 	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
@@ -112,7 +117,7 @@ func (m *Machine) refills(records []byte) bool {
 	if m.db.Deleted() > m.expiry.deleted {
 		deleted = m.db.Deleted()
 	}
-	if m.shorter.raised {
+	if m.shorter.raised && m.cold.Load() == nil {
 		deleted = max(deleted, m.db.Retired().Latest())
 	}
 	return deleted > m.expiry.hidden() && hasSampleIn(records, m.expiry.hidden(), deleted)

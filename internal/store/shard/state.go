@@ -58,7 +58,7 @@ func (m *Machine) load() (err error) {
 	} else if err := m.setState(checkpoint.Meta); err != nil {
 		return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 	}
-	m.db.Expire(m.expiry.hidden(), m.expiry.deleted)
+	m.db.Expire(m.expiry.hidden(), m.deletedBefore())
 	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
 	m.written.Store(m.applied)
 	m.heardConfirmed = false

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/store"
+	"github.com/fanoutdb/fanout/internal/store/bucket"
 )
 
 // A Cluster has as many shards as stores.
@@ -29,7 +30,8 @@ type Cluster struct {
 	// Unreplicated, unless it is nil, names a store to which the other stores can send nothing. Query nodes still reach it.
 	Unreplicated atomic.Pointer[string]
 
-	flags settings.Values
+	flags  settings.Values
+	bucket func(store string) bucket.Options
 }
 
 // A Store is a running store.
@@ -52,9 +54,14 @@ func StartStores(t *testing.T, stores int) *Cluster { return StartPlacing(t, sto
 
 // StartPlacing is StartStores for a cluster that is founded with some placement.
 func StartPlacing(t *testing.T, stores int, mode placement.Mode) *Cluster {
+	return StartWithBucket(t, stores, mode, func(string) bucket.Options { return bucket.Options{} })
+}
+
+// StartWithBucket is StartPlacing for stores that ask for their bucket whenever they start.
+func StartWithBucket(t *testing.T, stores int, mode placement.Mode, bucketOf func(store string) bucket.Options) *Cluster {
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
-	c := &Cluster{Layout: layout}
+	c := &Cluster{Layout: layout, bucket: bucketOf}
 	if mode != 0 {
 		c.flags = settings.Values{settings.PlacementName: int64(mode)}
 	}
@@ -140,7 +147,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		return time.Now()
 	}
 	node, err := store.Open(store.Config{
-		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Flags: c.flags, Now: now, Logger: slog.New(slog.DiscardHandler),
+		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Flags: c.flags, Bucket: c.bucket(name), Now: now, Logger: slog.New(slog.DiscardHandler),
 	})
 	require.NoError(t, err)
 	s.Node = node

@@ -49,6 +49,7 @@ type Settings struct {
 	Cuts                 []byte                 `protobuf:"bytes,42,opt,name=cuts,proto3" json:"cuts,omitempty"`                                                                  // likewise: a fanout.retention.Horizons
 	CutsAfter            int64                  `protobuf:"varint,43,opt,name=cuts_after,json=cutsAfter,proto3" json:"cuts_after,omitempty"`                                      // likewise
 	HaHistory            int64                  `protobuf:"varint,60,opt,name=ha_history,json=haHistory,proto3" json:"ha_history,omitempty"`                                      // likewise
+	LocalRetentionNanos  int64                  `protobuf:"varint,70,opt,name=local_retention_nanos,json=localRetentionNanos,proto3" json:"local_retention_nanos,omitempty"`      // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -258,6 +259,13 @@ func (x *Settings) GetHaHistory() int64 {
 	return 0
 }
 
+func (x *Settings) GetLocalRetentionNanos() int64 {
+	if x != nil {
+		return x.LocalRetentionNanos
+	}
+	return 0
+}
+
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -410,7 +418,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xb8\a\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xec\a\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -442,7 +450,8 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
 	"cuts_after\x18+ \x01(\x03R\tcutsAfter\x12\x1d\n" +
 	"\n" +
-	"ha_history\x18< \x01(\x03R\thaHistory\"9\n" +
+	"ha_history\x18< \x01(\x03R\thaHistory\x122\n" +
+	"\x15local_retention_nanos\x18F \x01(\x03R\x13localRetentionNanos\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +

@@ -55,6 +55,7 @@ type File struct {
 	ready        pageBits     // believed to be in memory
 	evictions    atomic.Int64 // as of the last Doubt
 	refs         atomic.Int32
+	remote       *remote // nil unless it is a stub
 
 	// The rest changes only under mu, while there are no users.
 	mu       sync.Mutex
@@ -63,6 +64,8 @@ type File struct {
 	body     []byte
 	sections [][]byte
 	sums     []byte // for each sector, the checksum of the body through its end. So any run of sectors is verified at once
+
+	pieceSums []uint64 // of a stub's first section
 }
 
 var serials atomic.Uint64
@@ -71,6 +74,9 @@ var serials atomic.Uint64
 // sections. The caller holds the one reference.
 func Open(path, format string, sections int) (*File, error) {
 	f := &File{path: path, format: format, serial: serials.Add(1), salt: Salt(path), sections: make([][]byte, sections)}
+	if isStubName(path) {
+		f.format += stubFormat
+	}
 	if err := f.Keep(); err != nil {
 		return nil, err
 	}
@@ -136,6 +142,9 @@ func (f *File) readTrailer() (err error) {
 	if d.Err() != nil || len(f.sums) != 4*int(f.sectors()) || body.Err() != nil || count != len(f.sections) {
 		return &CorruptError{f.path, "its trailer is malformed"}
 	}
+	if isStubName(f.path) {
+		return f.openStub()
+	}
 	return nil
 }
 
@@ -169,11 +178,16 @@ func (f *File) Serial() uint64 { return f.serial }
 func (f *File) Section(i int) []byte { return f.sections[i] }
 
 // offset returns where a part of a section begins in the body.
-func (f *File) offset(b []byte) uint { return uint(addressOf(b) - addressOf(f.body)) }
+func (f *File) offset(b []byte) uint {
+	if f.isRemote(b) {
+		return uint(addressOf(b) - addressOf(f.remote.data))
+	}
+	return uint(addressOf(b) - addressOf(f.body))
+}
 
 // pagesOf returns the pages that a part of a section lies in, from one up to another.
 func (f *File) pagesOf(b []byte) (from, to uint) {
-	if len(b) == 0 {
+	if len(b) == 0 || f.isRemote(b) {
 		return 0, 0
 	}
 	start := f.offset(b)

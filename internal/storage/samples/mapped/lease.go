@@ -17,6 +17,9 @@ type Lease struct {
 	mu     sync.Mutex
 	files  []*File
 	failed atomic.Pointer[error]
+
+	cache   *Cache // for stubs
+	missing atomic.Pointer[Missing]
 }
 
 // A Use is the part of a Lease that is about one file.
@@ -46,6 +49,9 @@ func (l *Lease) fail(err error) {
 func (l *Lease) Err() error {
 	if err := l.failed.Load(); err != nil {
 		return *err
+	}
+	if m := l.Missing(); m != nil {
+		return m
 	}
 	return nil
 }
@@ -104,7 +110,7 @@ func Load[T any](f *File, src *T) T {
 
 func addressOf[T any](s []T) uintptr { return uintptr(unsafe.Pointer(unsafe.SliceData(s))) }
 
-// A readError unwinds a read to Catch. It is damage, or a failure to map a file again.
+// A readError unwinds a read to Catch. It is damage, a failure to map a file again, or a *Missing.
 type readError struct{ error }
 
 // Catch turns damage into a *CorruptError: that which this package panics with, and the SIGBUS of

@@ -186,6 +186,9 @@ func (f *File) isReady(b []byte) bool {
 
 // Sectors returns, in place, all that a copy of b will verify, and the checksums of that. b is a part of a section of f, and not empty.
 func (f *File) Sectors(b []byte) (sectors, sums []byte) {
+	if f.isRemote(b) {
+		return b, nil
+	}
 	at := f.offset(b)
 	from, to := at/sectorSize, (at+uint(len(b))-1)/sectorSize+1
 	return f.run(from, to), f.sums[4*(max(from, 1)-1) : 4*to]

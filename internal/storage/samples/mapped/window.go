@@ -34,15 +34,19 @@ func (w *Window) Copy(u *Use, b []byte, turn uint64) []byte {
 	}
 	from := u.file.offset(b)
 	if to := from + uint(len(b)); from < w.at || to > w.end || turn != w.turn && uint(len(w.buffer)) > w.end-w.at {
-		w.move(from, to, turn == w.turn)
+		w.move(from, to, turn == w.turn, u.file.isRemote(b))
 	}
 	w.turn = turn
 	return w.buffer[uint(len(w.buffer))-(w.end-from):][:len(b)]
 }
 
 // move has the buffer end with a part of the body that includes the given one.
-func (w *Window) move(from, to uint, keepEarlier bool) {
-	at, end := from/sectorSize*sectorSize, min((to+sectorSize-1)/sectorSize*sectorSize, uint(len(w.use.file.body)))
+func (w *Window) move(from, to uint, keepEarlier, isRemote bool) {
+	whole := w.use.file.body
+	if isRemote {
+		whole = w.use.file.remote.data
+	}
+	at, end := from/sectorSize*sectorSize, min((to+sectorSize-1)/sectorSize*sectorSize, uint(len(whole)))
 	var verified []byte
 	if w.at <= from && from < w.end {
 		at, end = from/lineSize*lineSize, max(end, w.end)
@@ -60,7 +64,9 @@ func (w *Window) move(from, to uint, keepEarlier bool) {
 	}
 	start := len(w.buffer)
 	w.buffer, w.at, w.end = w.buffer[:start+size], 0, 0 // in case the read fails
-	if n := copy(w.buffer[start:], verified); n < size {
+	if n := copy(w.buffer[start:], verified); n < size && isRemote {
+		w.use.readRemote(w.buffer[start+n:], at+uint(n))
+	} else if n < size {
 		w.use.read(w.buffer[start+n:], (at+uint(n))/sectorSize)
 	}
 	w.at, w.end = at, end
@@ -72,7 +78,9 @@ func Sum(record []byte) uint32 { return extendSum(0, record) }
 
 // CopySummed copies such a record of u's file to the start of dst, and returns the copy once that is verified. It panics on damage, so it must be called under Catch.
 func (u *Use) CopySummed(dst, record []byte, sum uint32) []byte {
-	if f := u.file; copyAndSum(dst, record, 0) != sum {
+	if f := u.file; f.isRemote(record) {
+		u.copyRemoteRecord(dst[:len(record)], f.offset(record), sum)
+	} else if copyAndSum(dst, record, 0) != sum {
 		u.lease.fail(&CorruptError{f.path, fmt.Sprintf("the record at byte %d fails its checksum", f.offset(record))})
 	}
 	return dst[:len(record)]

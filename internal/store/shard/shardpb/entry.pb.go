@@ -40,13 +40,14 @@ type Header struct {
 	Offered       *settingspb.Settings   `protobuf:"bytes,8,opt,name=offered,proto3" json:"offered,omitempty"`
 	Ids           *Numbering             `protobuf:"bytes,9,opt,name=ids,proto3" json:"ids,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,15,opt,name=hash,proto3" json:"hash,omitempty"`
-	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`               // that the body was made for, if its sender named one
-	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"`             // from cluster version 4
-	Exemplars     *exemplarspb.List      `protobuf:"bytes,30,opt,name=exemplars,proto3" json:"exemplars,omitempty"`       // likewise
-	Placement     *write.Placement       `protobuf:"bytes,40,opt,name=placement,proto3" json:"placement,omitempty"`       // likewise
-	Findings      []uint64               `protobuf:"varint,41,rep,packed,name=findings,proto3" json:"findings,omitempty"` // likewise
-	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`        // likewise
-	Confirmed     bool                   `protobuf:"varint,43,opt,name=confirmed,proto3" json:"confirmed,omitempty"`      // likewise
+	Range         *Range                 `protobuf:"bytes,10,opt,name=range,proto3" json:"range,omitempty"`                                // that the body was made for, if its sender named one
+	Pulses        []*write.Pulses        `protobuf:"bytes,21,rep,name=pulses,proto3" json:"pulses,omitempty"`                              // from cluster version 4
+	Exemplars     *exemplarspb.List      `protobuf:"bytes,30,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                        // likewise
+	Placement     *write.Placement       `protobuf:"bytes,40,opt,name=placement,proto3" json:"placement,omitempty"`                        // likewise
+	Findings      []uint64               `protobuf:"varint,41,rep,packed,name=findings,proto3" json:"findings,omitempty"`                  // likewise
+	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`                         // likewise
+	Confirmed     bool                   `protobuf:"varint,43,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                       // likewise
+	AbsentAsOf    uint64                 `protobuf:"varint,70,opt,name=absent_as_of,json=absentAsOf,proto3" json:"absent_as_of,omitempty"` // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -219,6 +220,13 @@ func (x *Header) GetConfirmed() bool {
 		return x.Confirmed
 	}
 	return false
+}
+
+func (x *Header) GetAbsentAsOf() uint64 {
+	if x != nil {
+		return x.AbsentAsOf
+	}
+	return 0
 }
 
 // A Range is the hashes from first to last, both included.
@@ -498,7 +506,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xd1\x05\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xf3\x05\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -523,7 +531,9 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\tplacement\x18( \x01(\v2\x17.fanout.write.PlacementR\tplacement\x12\x1a\n" +
 	"\bfindings\x18) \x03(\x04R\bfindings\x12\x1a\n" +
 	"\bhandover\x18* \x01(\bR\bhandover\x12\x1c\n" +
-	"\tconfirmed\x18+ \x01(\bR\tconfirmed\"1\n" +
+	"\tconfirmed\x18+ \x01(\bR\tconfirmed\x12 \n" +
+	"\fabsent_as_of\x18F \x01(\x04R\n" +
+	"absentAsOf\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +

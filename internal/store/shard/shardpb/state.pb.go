@@ -63,6 +63,7 @@ type State struct {
 	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                  // likewise
 	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                              // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
 	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                // likewise; only in the shard that decides the settings
+	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                    // likewise, once the cluster has had a local retention
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -317,6 +318,13 @@ func (x *State) GetRetired() []byte {
 func (x *State) GetGraces() []*Grace {
 	if x != nil {
 		return x.Graces
+	}
+	return nil
+}
+
+func (x *State) GetCold() *Cold {
+	if x != nil {
+		return x.Cold
 	}
 	return nil
 }
@@ -1807,7 +1815,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xb8\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xe1\n" +
 	"\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
@@ -1846,7 +1854,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\texemplars\x18[ \x01(\v2\x16.fanout.exemplars.ListR\texemplars\x12)\n" +
 	"\x05fence\x18d \x01(\v2\x13.fanout.shard.FenceR\x05fence\x12\x18\n" +
 	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
-	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06gracesJ\x04\bQ\x10R\"7\n" +
+	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06graces\x12'\n" +
+	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04coldJ\x04\bQ\x10R\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xa9\x01\n" +
@@ -2013,11 +2022,12 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*ApplyHash)(nil),           // 27: fanout.shard.ApplyHash
 	(*ha.IdPage)(nil),           // 28: fanout.ha.IdPage
 	(*exemplarspb.List)(nil),    // 29: fanout.exemplars.List
-	(*placementpb.Row)(nil),     // 30: fanout.placement.Row
-	(*placementpb.ID)(nil),      // 31: fanout.placement.ID
-	(*Range)(nil),               // 32: fanout.shard.Range
-	(*Numbering)(nil),           // 33: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 34: fanout.pairs.Ledger
+	(*Cold)(nil),                // 30: fanout.shard.Cold
+	(*placementpb.Row)(nil),     // 31: fanout.placement.Row
+	(*placementpb.ID)(nil),      // 32: fanout.placement.ID
+	(*Range)(nil),               // 33: fanout.shard.Range
+	(*Numbering)(nil),           // 34: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 35: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	9,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -2041,25 +2051,26 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	29, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
 	2,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
 	1,  // 20: fanout.shard.State.graces:type_name -> fanout.shard.Grace
-	30, // 21: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
-	3,  // 22: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
-	4,  // 23: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
-	31, // 24: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	5,  // 25: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
-	32, // 26: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	13, // 27: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	16, // 28: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	18, // 29: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	19, // 30: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	33, // 31: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	33, // 32: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	22, // 33: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	34, // 34: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 21: fanout.shard.State.cold:type_name -> fanout.shard.Cold
+	31, // 22: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
+	3,  // 23: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
+	4,  // 24: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
+	32, // 25: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	5,  // 26: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
+	33, // 27: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	13, // 28: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	16, // 29: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	18, // 30: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	19, // 31: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	34, // 32: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	34, // 33: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	22, // 34: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	35, // 35: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	36, // [36:36] is the sub-list for method output_type
+	36, // [36:36] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -2067,6 +2078,7 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 	if File_internal_store_shard_shardpb_state_proto != nil {
 		return
 	}
+	file_internal_store_shard_shardpb_cold_proto_init()
 	file_internal_store_shard_shardpb_entry_proto_init()
 	file_internal_store_shard_shardpb_state_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

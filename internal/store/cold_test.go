@@ -1,0 +1,425 @@
+package store_test
+
+import (
+	"bufio"
+	"bytes"
+	"compress/gzip"
+	"flag"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
+)
+
+var (
+	coldSeeds     = flag.Uint64("cold.seeds", 3, "how many runs are made of stores with a failing bucket")
+	coldFirstSeed = flag.Uint64("cold.first-seed", 0, "the seed of the first of those")
+)
+
+var coldQueries = []string{`sum by (instance) (rate(requests[1h]))`, `increase(requests[2d])`, `max_over_time(requests[50m])`, `requests`, `rate(latency[3h])`}
+
+func (c *chilled) answers(days int) (all []string) {
+	for _, text := range coldQueries {
+		c.until(30, func() error {
+			answer, err := c.answer(text, days)
+			if err == nil {
+				require.NotEmpty(c.t, answer, text)
+				all = append(all, answer)
+			}
+			return err
+		})
+	}
+	return all
+}
+
+func (c *chilled) restartAll() {
+	for i, s := range c.Stores {
+		c.Restart(c.t, i, s.Folder)
+		c.awaitStores()
+	}
+}
+
+func TestColdDaysReadAsBeforeAndAreNotCopiedAgain(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 10, daysAgo(9), daysAgo(0), 960), true)
+		before := c.answers(9)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		require.Zero(t, c.requests("read"))
+		_, err := c.answer(coldQueries[0], 9)
+		require.NoError(t, err)
+		require.Positive(t, c.requests("read cells"))
+		require.Zero(t, c.requests("read block"), "a long rate needs only the tables")
+		require.Equal(t, before, c.answers(9))
+		c.requireModel()
+		keys, reads := c.awaitPruned(), c.requests("read")
+		c.requireModel()
+		require.Equal(t, reads, c.requests("read"), "the cache has all")
+
+		copied := c.requests("put block") + c.requests("get block")
+		c.split()
+		c.move()
+		time.Sleep(2 * coldDeleteDelay)
+		c.awaitCold()
+		require.Equal(t, before, c.answers(9))
+		c.requireModel()
+		require.Equal(t, keys, c.awaitPruned())
+		require.Equal(t, copied, c.requests("put block")+c.requests("get block"))
+	})
+}
+
+func TestAFailingBucketFailsOnlyWhatNeedsIt(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 10, daysAgo(6), daysAgo(0), 96), true)
+		before := c.answers(6)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		gap := []coldSample{{1, daysAgo(4) + 7, 7}}
+		for _, fault := range []bucketFault{refuses, damages, hangs} {
+			c.setFaults(func(bucketRequest) bucketFault { return fault })
+			c.store(history(20, 21, daysAgo(5)+int64(fault)*coldDay/4, daysAgo(5)+int64(fault+1)*coldDay/4, 96), true) // which is after all that its series has
+			c.restartAll()                                                                                             // so that they replay that, and have empty caches
+			c.until(30, func() error { _, err := c.answer("requests", 1); return err })
+
+			began := time.Now()
+			_, err := c.answer("requests", 6)
+			require.Equal(t, failure.Unavailable, failure.KindOf(err), err)
+			require.ErrorContains(t, err, "the bucket "+c.folder.String())
+			require.Less(t, time.Since(began), 20*time.Second)
+			code, text := c.post(gap, true)
+			require.Equal(t, http.StatusServiceUnavailable, code, text)
+			require.Contains(t, text, "the bucket "+c.folder.String())
+			code, text = c.post(gap, false)
+			require.Equal(t, http.StatusBadRequest, code, text)
+
+			began = time.Now()
+			c.writeNow()
+			_, err = c.answer("requests", 1)
+			require.NoError(t, err)
+			require.Less(t, time.Since(began), time.Second)
+			for _, s := range c.Stores {
+				require.NoError(t, s.Ready())
+			}
+		}
+		c.setFaults(nil)
+		c.delete("20")
+		require.Equal(t, before, c.answers(6))
+		c.store(gap, true)
+		c.requireModel()
+	})
+}
+
+// Each round backfills a cold day, so that it is downloaded, written, uploaded, checked, swapped and pruned once more.
+func TestEachRequestToTheBucketMayFailOrBeItsStoresLast(t *testing.T) {
+	kinds := []string{
+		"get fanout-history", "get block", "put block", "put cold.block", "put labels.gz", "put cells", "put cold.cells", "get labels.gz", "get cells",
+		"get cold.block", "get cold.cells", "read block", "list objects", "list claims", "get json.gz", "put json.gz", "remove block",
+	}
+	for _, fault := range []bucketFault{refuses, losesAnswer, damages, hangs} {
+		t.Run(fmt.Sprint("fault=", fault), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startChilled(t, 0)
+				c.store(history(0, 1, daysAgo(4), daysAgo(3), 960), true)
+				c.set(settings.LocalRetentionName, 2)
+				c.awaitCold()
+				for round, kind := range kinds {
+					if kind == "read block" {
+						c.restartAll()
+					}
+					// One of the first few is hit, and so are its repeats. A store whose request hangs is stopped there.
+					var first *bucketRequest
+					passed, left, hit := int(fault)%2, 3, make(chan string, 1)
+					c.setFaults(func(r bucketRequest) bucketFault {
+						switch {
+						case first != nil && r == *first && left > 1 && fault != hangs:
+							left--
+							return fault
+						case first != nil || r.kind() != kind:
+							return noFault
+						case passed > 0 && strings.HasPrefix(kind, "get") && strings.Contains(kind, ".block"):
+							passed--
+							return noFault
+						}
+						first = &r
+						hit <- r.store
+						return fault
+					})
+					c.store([]coldSample{{0, daysAgo(4) + int64(round+1), 1}}, true)
+					select {
+					case name := <-hit:
+						if i := slices.IndexFunc(c.Stores, func(s *storetest.Store) bool { return s.Name() == name }); fault == hangs {
+							c.Restart(t, i, c.Stores[i].Folder)
+							c.awaitStores()
+						}
+					case <-time.After(5 * time.Minute):
+						require.Fail(t, "no such request was made", kind)
+					}
+					c.awaitCold()
+					c.setFaults(nil)
+				}
+				c.awaitPruned()
+				c.requireModel()
+			})
+		})
+	}
+}
+
+// The bucket fails at random while the cluster changes. Nothing waits for the last step's uploads, so each meets the next step half done.
+func TestStoresWithAFailingBucketKeepWhatTheModelHas(t *testing.T) {
+	for seed := *coldFirstSeed; seed < *coldFirstSeed+*coldSeeds; seed++ {
+		t.Run(fmt.Sprint("first-seed=", seed), func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startChilled(t, seed)
+				c.store(history(0, 12, daysAgo(9), daysAgo(1), 24), true)
+				c.store(history(12, 14, daysAgo(5), daysAgo(2), 960), true)
+				c.set(settings.RetentionName, 10)
+				c.set(settings.LocalRetentionName, 2)
+				dice := rand.New(rand.NewPCG(seed, 1))
+				c.setFaults(func(bucketRequest) bucketFault {
+					return []bucketFault{refuses, losesAnswer, damages, hangs, noFault}[min(dice.IntN(60), 4)]
+				})
+				steps := []func(){
+					c.fillGaps, c.fillGaps, c.fillGaps, c.deleteFew, c.purge, c.splitOnce, c.move, c.restartOne, c.restartOne, c.restoreAfterChanges,
+					func() { c.passDays(1) }, c.raiseRetention,
+				}
+				for range 12 {
+					steps[c.IntN(len(steps))]()
+					if time.Sleep(time.Duration(c.IntN(45_000)) * time.Millisecond); c.IntN(3) == 0 {
+						c.requireModel()
+					}
+				}
+				c.setFaults(nil)
+				c.awaitCold()
+				c.forgetOtherClaims()
+				c.awaitPruned()
+				c.requireModel()
+			})
+		})
+	}
+}
+
+// fillGaps backfills times that are new, and times that have the same value or another.
+func (c *chilled) fillGaps() {
+	c.t.Log("backfill")
+	first, from := coldSeries(c.IntN(14)), daysAgo(2+c.IntN(7))
+	some := history(first, first+3, from, from+coldDay*int64(1+c.IntN(2)), []int64{24, 48, 100}[c.IntN(3)])
+	if c.IntN(2) == 0 {
+		some[c.IntN(len(some))].v++
+	}
+	c.store(some, true)
+}
+
+func (c *chilled) deleteFew() {
+	c.t.Log("delete")
+	c.delete(fmt.Sprintf(".*[%d%d%d]", c.IntN(10), c.IntN(10), c.IntN(10)))
+}
+
+func (c *chilled) purge() {
+	c.t.Log("purge")
+	c.until(10, func() error { return c.node(0).router.Admin().AwaitPurge(c.t.Context()) })
+}
+
+func (c *chilled) splitOnce() {
+	if len(c.Layout.Shards) < 6 {
+		c.split()
+	}
+}
+
+func (c *chilled) restartOne() {
+	c.t.Log("restart a store")
+	i := c.IntN(len(c.Stores))
+	c.Restart(c.t, i, c.Stores[i].Folder)
+	c.awaitStores()
+}
+
+// raiseRetention backfills the oldest day that it then covers, which may have been deleted.
+func (c *chilled) raiseRetention() {
+	c.t.Log("raise the retention")
+	c.requireModel()
+	days := int(c.node(0).Watcher.Settings().Retention/(24*time.Hour)) + 3
+	c.set(settings.RetentionName, days)
+	time.Sleep(3 * time.Second)
+	has, hidden := c.modelOfStores(), daysAgo(days-3)+coldDay
+	for series, values := range c.model { // Some of the hidden samples come back.
+		maps.DeleteFunc(values, func(t int64, _ float64) bool { _, kept := has[series][t]; return t < hidden && !kept })
+	}
+	c.store(history(0, 3, daysAgo(days-1), daysAgo(days-4), 24), true)
+}
+
+func (c *chilled) modelOfStores() (has map[coldSeries]map[int64]float64) {
+	c.until(60, func() (err error) {
+		has, err = c.contentsOf(c.Stores[0])
+		return err
+	})
+	return has
+}
+
+// restoreAfterChanges goes back to a backup, and puts back the objects that the pruner has deleted since, as `fanout restore` does.
+func (c *chilled) restoreAfterChanges() {
+	c.t.Log("restore")
+	c.modelOfStores() // so that the store has applied all
+	bases, fill := c.Stores[0].BackUp(c.t)
+	model, objects := map[coldSeries]map[int64]float64{}, map[string][]byte{}
+	for series, values := range c.model {
+		model[series] = maps.Clone(values)
+	}
+	for id := range bases {
+		for _, o := range c.Stores[0].ObjectsInBackup(c.t, id, fill) {
+			objects[o.Key], _ = os.ReadFile(c.folder.Path(o.Key))
+		}
+	}
+	c.fillGaps()
+	c.deleteFew()
+	time.Sleep(time.Duration(c.IntN(90)) * time.Second)
+	c.node(0).close()
+	for _, s := range c.Stores {
+		s.Stop()
+	}
+	for key, data := range objects {
+		require.NoError(c.t, os.WriteFile(c.folder.Path(key), data, 0o644))
+	}
+	folder := (&watched{loaded: &loaded{Cluster: c.Cluster, t: c.t}}).restorer(bases, fill)
+	for i := range c.Stores {
+		c.Restart(c.t, i, folder(i))
+	}
+	c.model = model
+	c.awaitStores()
+	c.startQueryNode()
+}
+
+// forgetOtherClaims does what an operator does after a restore.
+func (c *chilled) forgetOtherClaims() {
+	files, err := filepath.Glob(c.folder.Path("claims/*"))
+	require.NoError(c.t, err)
+	for _, file := range files {
+		if !strings.HasSuffix(file, fmt.Sprintf("-%016x.json.gz", c.Stores[0].Shard(0).Status().History)) {
+			require.NoError(c.t, os.Remove(file))
+		}
+	}
+}
+
+// labelsIn returns the instances that the files of labels among some keys name.
+func (c *chilled) labelsIn(keys []string) map[string]bool {
+	instances := map[string]bool{}
+	for _, key := range keys {
+		if strings.HasSuffix(key, ".labels.gz") {
+			in, err := os.Open(c.folder.Path(key))
+			require.NoError(c.t, err)
+			unpacked, err := gzip.NewReader(in)
+			require.NoError(c.t, err)
+			for lines := bufio.NewScanner(unpacked); lines.Scan(); {
+				_, rest, _ := strings.Cut(lines.Text(), `instance="`)
+				instances[rest[:strings.IndexByte(rest, '"')]] = true
+			}
+			require.NoError(c.t, in.Close())
+		}
+	}
+	return instances
+}
+
+func TestAPurgeTakesDeletedSeriesOutOfObjectsThatShardsShare(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 60, daysAgo(5), daysAgo(1), 24), true)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		c.split()
+		time.Sleep(10 * time.Second)
+		keys := c.awaitPruned()
+		c.delete("7")
+		time.Sleep(time.Minute)
+		c.awaitCold()
+		require.Equal(t, keys, c.awaitPruned(), "one series is not worth a rewrite")
+		require.True(t, c.labelsIn(keys)["7"])
+		c.requireModel()
+
+		c.purge()
+		require.NoError(t, c.unsettled())
+		left := c.labelsIn(c.awaitPruned())
+		require.Len(t, left, 59)
+		require.False(t, left["7"])
+
+		c.delete("[1-5].")
+		time.Sleep(time.Minute)
+		c.awaitCold()
+		require.Len(t, c.labelsIn(c.awaitPruned()), 9, "most are worth it")
+		c.requireModel()
+	})
+}
+
+func TestThePrunerDeletesOnlyOnProof(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 10, daysAgo(4), daysAgo(3), 24), true)
+		// Each check outlasts the delay, so the pruner deletes objects that the leader is about to list.
+		slow := map[string]bool{}
+		c.setFaults(func(r bucketRequest) bucketFault {
+			if r.kind() == "get block" && !slow[r.store] {
+				slow[r.store] = true
+				return answersLate
+			}
+			return noFault
+		})
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		require.Positive(t, c.requests("remove block"))
+		c.setFaults(nil)
+		c.awaitPruned()
+		c.requireModel()
+
+		stray := c.Layout.Cluster + "/shard-0/2000-01-01/0123456789abcdef.block"
+		others := []string{stray, "other/shard-0/2000-01-01/0123456789abcdef.block", c.Layout.Cluster + "/notes.txt"}
+		var claim bytes.Buffer
+		packed := gzip.NewWriter(&claim)
+		fmt.Fprintf(packed, `{"Keys": [%q]}`, stray)
+		require.NoError(t, packed.Close())
+		require.NoError(t, c.folder.Put(t.Context(), "claims/other-1.json.gz", &claim, 0))
+		for _, key := range others {
+			require.NoError(t, c.folder.Put(t.Context(), key, strings.NewReader("x"), 1))
+		}
+		time.Sleep(3 * coldDeleteDelay)
+		require.FileExists(t, c.folder.Path(stray))
+		c.forgetOtherClaims()
+		time.Sleep(3 * coldDeleteDelay)
+		require.NoFileExists(t, c.folder.Path(stray))
+		require.FileExists(t, c.folder.Path(others[1]))
+		require.FileExists(t, c.folder.Path(others[2]))
+	})
+}
+
+func TestTheStoresAndTheBucketStayLevelAsDaysPass(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.set(settings.RetentionName, 5)
+		c.set(settings.LocalRetentionName, 1)
+		for day := range 11 {
+			c.store(history(coldSeries(day), coldSeries(day+10), daysAgo(1), daysAgo(0), 96), true)
+			c.passDays(1)
+			time.Sleep(30 * time.Second)
+			c.awaitCold()
+			for _, r := range c.Stores[0].Shards() {
+				require.LessOrEqual(t, r.Samples().LocalDays(daysAgo(0)), 2)
+				require.LessOrEqual(t, len(r.Samples().Stubs()), 7, "the retention, its day of grace, and a part of a day at each end, less the local day")
+			}
+		}
+		c.requireModel()
+		for _, key := range c.awaitPruned() {
+			require.GreaterOrEqual(t, strings.Split(key, "/")[2], time.UnixMilli(daysAgo(8)).UTC().Format(time.DateOnly))
+		}
+	})
+}

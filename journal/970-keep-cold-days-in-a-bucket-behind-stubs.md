@@ -1,0 +1,48 @@
+# Keep cold days in a bucket, behind stubs
+
+## Problem, and how we knew
+
+Each day lay three times on the stores' disks. A review's estimate for 150 million series and 13 months was 1.5 PB of SSD, at about four times the price of one copy in a bucket.
+
+Three things made it hard. Replicas' blocks are different files with the same samples. `Apply` reads blocks to compare a resent sample, so a bucket's outage could stop a shard.
+And a read that waits while it holds a core and a view holds up other reads, and writes.
+
+## Options
+
+None of the losing ones was built. They were weighed by reading the code.
+
+| Question | Option | Why, or why not |
+| --- | --- | --- |
+| What stands for a cold block | A sparse file with a bitmap (the review's) | A hole reads as damage. Scrubs, patrols, snapshots, splits and backups would each need a case for it |
+| | Nothing local | Look-ups, prices, deletions and the trimming of spans would all need the bucket, some inside `Apply` |
+| | **A stub: a sound file with every section but the data** | All of those work unchanged. It costs the tables' bytes on three disks |
+| When a replica swaps | `Apply` cuts a checkpoint that swaps | It needs the stub inside `Apply`, and so the bucket or a large entry |
+| | **In its own time, as a compaction** | It goes by the state in the checkpoint whose blocks it replaces, so no race with `Apply` or a snapshot exists |
+| Which bytes to fetch | Work them out from the selectors | A second planner, which must know of tables, HA merges, hints and look-ups |
+| | Fail at the first miss, and fetch ahead | Many rounds of 50 ms, one for each metric and shard |
+| | **Scan once without the bytes, noting each miss** | One more pass over the directories finds just what any kind of read needs. Two rounds, or three if tables do not suit |
+| A backfill into a cold day | Recall the day on all replicas first (the review's) | An import of one tenant would recall the whole year |
+| | Warm three caches first | A restart empties a cache, and the replay then needs the bucket |
+| | **`Apply` leaves the sample out, and the leader looks it up** | A second entry has those that were absent, as of an index. It holds unless a period has been listed since |
+| Proof for the pruner | Age alone | A check that outlasts the delay would list a deleted object. `TestThePrunerDeletesOnlyOnProof` does just that |
+| | **A fence in each shard's log** | It costs at most one upload that is made again |
+| The library | Thanos's `objstore` | It brings Google's and Azure's SDKs, and backups would have two S3 clients. Its file is read into the minio client that they already use |
+
+## Choice
+
+The bold rows. What they cost:
+
+- A read must fit a store's cache, or it gets 422.
+- The cell file covers four days, so each day that goes cold has the earlier ones of its period downloaded again: 1.5 downloads for each upload.
+- A stub cannot be rewritten inside `Apply`. So cold days are deleted only whole, and what a shorter retention has cut cannot be backfilled.
+- A restored cluster never deletes in the folder of the one that it came from. That leaks, and cannot lose.
+
+## What failed
+
+- The first version looked for work among blocks and marked periods. A day whose samples were all in the head when it went cold had neither, and was never uploaded. The leader now saves a checkpoint whenever the boundary moves.
+- The claims were plain JSON. The test that flips a bit in each request turned a time into a later one, and an object was never deleted. The same flip in another cluster's file would have dropped a claim. They are now gzipped, for the checksum.
+- The seeded test once found a damaged object listed. The upload and the read-back had each flipped the same bit. That was the test's fault, which now flips different ones.
+
+## Wrong guesses
+
+- We first meant to keep scans of cold days out of shared passes, and then to pass misses between them. One condition in `View.Borrow` does it.
