@@ -57,7 +57,7 @@ type Node struct {
 	// Argv starts the node again, whatever is or is not in its data folder.
 	Argv []string `json:"argv"`
 
-	timerSlack time.Duration // 0: the system's
+	manners manners
 }
 
 // ReadCluster describes the cluster that is running in dir.

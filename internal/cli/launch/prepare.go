@@ -102,25 +102,38 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 		cfg.Program, string(n.Role), "--name", n.Name, "--topology", f.topologyPath(), "--data", f.Data(n.Name),
 		"--listen", listen, "--rpc-listen", n.RPC,
 	}
-	var slack time.Duration
+	var m manners
 	if n.Role == topology.Store {
 		cores, stores := runtime.GOMAXPROCS(0), len(f.Topology.WithRole(topology.Store))
 		argv = append(argv, "--cpus", strconv.Itoa(storeCPUs(cores, stores)))
-		if storeCPUs(cores, stores) == 1 {
-			slack = crowdedSlack
-		}
+		m = storeManners(cores, stores)
 	}
 	return Node{
 		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
 		Data: f.Data(n.Name), Log: filepath.Join(f.Path, logFolder, n.Name+".log"),
-		Argv: append(argv, cfg.Flags[n.Role]...), timerSlack: slack,
+		Argv: append(argv, cfg.Flags[n.Role]...), manners: m,
 	}
 }
 
-// crowdedSlack is how late the kernel may end a sleep of a store that has no core to itself. While a Go
-// program is awake, its runtime's monitor thread naps for 20 µs at a time. In hundreds of
-// processes those naps are over half of the machine's context switches.
-const crowdedSlack = 2 * time.Millisecond
+// storeManners returns how each store gives way if it has no core to itself.
+func storeManners(cores, stores int) (m manners) {
+	const (
+		// While a Go program is awake, its runtime's monitor thread naps for 20 µs at a time. In hundreds of
+		// processes those naps are over half of the machine's context switches.
+		crowdedSlack = 2 * time.Millisecond
+		// The kernel shares cores by threads. One wide scan wakes dozens of stores, and would leave the two query
+		// nodes too little to serve even what they have cached. At this niceness, six stores weigh as much as one thread.
+		manyStores, niceness = 30, 8
+	)
+	if storeCPUs(cores, stores) > 1 {
+		return m
+	}
+	m.timerSlack = crowdedSlack
+	if stores >= manyStores {
+		m.niceness = niceness
+	}
+	return m
+}
 
 // storeCPUs returns the threads that each store may run at once. If hundreds of Go runtimes each used
 // every core, they would spend the machine on idle spinning and garbage collection. A query runs on a

@@ -20,9 +20,15 @@ type Process struct {
 	done chan struct{}
 }
 
+// manners say how the kernel should run a child. The zero value is as it runs this program.
+type manners struct {
+	timerSlack time.Duration // how late it may end a sleep
+	niceness   int           // is added to this program's
+}
+
 // Start runs the node's Argv with extra flags after it, and sets its PID.
 func (n *Node) Start(extra ...string) (*Process, error) {
-	p, err := start(0, n.timerSlack, n.Log, slices.Concat(n.Argv, extra))
+	p, err := start(0, n.manners, n.Log, slices.Concat(n.Argv, extra))
 	if err != nil {
 		return nil, fmt.Errorf("start %s: %w", n.Name, err)
 	}
@@ -35,10 +41,10 @@ func Start(log string, argv ...string) (*Process, error) { return StartInGroup(0
 
 // StartInGroup is Start with another Unix group, which takes root. Group 0 is this program's.
 func StartInGroup(group uint32, log string, argv ...string) (*Process, error) {
-	return start(group, 0, log, argv)
+	return start(group, manners{}, log, argv)
 }
 
-func start(group uint32, timerSlack time.Duration, log string, argv []string) (*Process, error) {
+func start(group uint32, m manners, log string, argv []string) (*Process, error) {
 	if err := os.MkdirAll(filepath.Dir(log), 0o755); err != nil {
 		return nil, err
 	}
@@ -58,8 +64,11 @@ func start(group uint32, timerSlack time.Duration, log string, argv []string) (*
 	go func() {
 		// To the kernel the parent is this thread, so it must outlive the child.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := withTimerSlack(timerSlack, p.cmd.Start)
+		if m == (manners{}) { // Any other thread ends with this goroutine, since it may not undo its niceness.
+			defer runtime.UnlockOSThread()
+		}
+		m.adopt()
+		err := p.cmd.Start()
 		started <- err
 		if err == nil {
 			_ = p.cmd.Wait() // ProcessState keeps the outcome.

@@ -2,7 +2,6 @@ package launch
 
 import (
 	"syscall"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,10 +9,13 @@ import (
 // SIGKILL, because it is the one signal that also ends a paused process.
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// withTimerSlack has the children that start forks inherit a timer slack. The caller is locked to its thread.
-func withTimerSlack(slack time.Duration, start func() error) error {
-	// If these fail, the child only runs less thriftily. A slack of 0 is the thread's default.
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(slack), 0, 0, 0)
-	defer func() { _ = unix.Prctl(unix.PR_SET_TIMERSLACK, 0, 0, 0, 0) }()
-	return start()
+// adopt gives the caller's thread these manners, which its children inherit. If that fails, they only run less thriftily.
+func (m manners) adopt() {
+	if m.timerSlack > 0 {
+		_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(m.timerSlack), 0, 0, 0)
+	}
+	const zero = 20 // Linux's call returns this less the niceness.
+	if priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && m.niceness > 0 {
+		_ = unix.Setpriority(unix.PRIO_PROCESS, 0, zero-priority+m.niceness)
+	}
 }
