@@ -97,6 +97,9 @@ type lane struct {
 
 	concession concession
 
+	lateAt        time.Time // see isLate
+	waitingBeside int       // at the other late sites
+
 	unwanted        []*group // these wait too
 	unwantedRunning *group
 
@@ -448,6 +451,7 @@ func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 			l.rules--
 		}
 		l.ended(time.Now(), g.delay, len(l.waiting) > 0)
+		q.noteDelay(l, g.delay, time.Now())
 		if l.class == scatter.Heaviest {
 			l.pace.ended(g, time.Now())
 			if g.delay > l.short/2 { // The stores' queue has other query nodes' reads, and this window can close no further.

@@ -65,13 +65,14 @@ type node struct {
 	reportsDelay bool
 	crowd        atomic.Int64
 
-	mu    sync.Mutex
-	left  []*read  // in that order
-	sites sync.Map // each has a core of its own
+	mu         sync.Mutex
+	left       []*read  // in that order
+	sites      sync.Map // each has a core of its own,
+	oneMachine bool     // unless all share the one
 }
 
 func (n *node) coreOf(site Site) chan struct{} {
-	if site == Everywhere {
+	if site == Everywhere || n.oneMachine {
 		return n.core
 	}
 	core, _ := n.sites.LoadOrStore(site, make(chan struct{}, 1))

@@ -33,7 +33,7 @@ func (l *lane) bound(client string, ahead int, cold bool, now time.Time) time.Du
 	switch {
 	case overloaded && !cold:
 		return l.short
-	case !overloaded && (cold || ahead < dashboardPanels):
+	case !overloaded && (cold || ahead+l.waitingBeside < dashboardPanels):
 		return longBound
 	}
 	return usualBound

@@ -22,7 +22,7 @@ func (q *Queue) review() {
 	defer q.mu.Unlock()
 	now := time.Now()
 	q.reviewing = false
-	q.shareLeast()
+	q.shareLeast(now)
 	q.reviewStarts()
 	urgentEverywhere := urgentWorkQueues(q.lanes[:], now)
 	for lanes := range q.bySite() {

@@ -2,6 +2,7 @@ package admit
 
 import (
 	"iter"
+	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -59,18 +60,47 @@ func (q *Queue) bySite() iter.Seq[[]lane] {
 	}
 }
 
+// A site is late for lateFor after a reply with over lateFrom times its target's delay, and for as long as it then queues.
+const lateFrom, lateFor = 2, 2 * time.Second
+
+// noteDelay follows the end of a group. A site seldom fills its window, which must therefore close from what is in use. The caller holds mu.
+func (q *Queue) noteDelay(l *lane, delay time.Duration, now time.Time) {
+	if l == &q.lanes[l.class] || delay <= lateFrom*l.target {
+		return
+	}
+	wasLate := l.isLate(now)
+	if l.lateAt = now; !wasLate {
+		q.shareLeast(now)
+	}
+	l.size = max(min(l.size, float64(l.running))/2, l.least)
+}
+
+func (l *lane) isLate(now time.Time) bool { return now.Sub(l.lateAt) < lateFor }
+
 // shareLeast lets the sites' windows close further while several of them queue, since their fragments then meet on the same stores.
-func (q *Queue) shareLeast() {
-	var queueing [scatter.Classes]int
+// Those that are late may all be waiting for the same cores. So together they get no more than one window for all stores would, and their queues count as one.
+func (q *Queue) shareLeast(now time.Time) {
+	var queueing, late, waiting [scatter.Classes]int
 	for _, lanes := range q.sites {
 		for class := range lanes {
-			queueing[class] += min(len(lanes[class].waiting), 1)
+			l := &lanes[class]
+			queueing[class] += min(len(l.waiting), 1)
+			if l.isLate(now) {
+				late[class]++
+				waiting[class] += len(l.waiting)
+			}
 		}
 	}
 	for _, lanes := range q.sites {
 		for class := range lanes {
-			l := &lanes[class]
-			l.least = max(windows[class].least/float64(min(max(queueing[class], 1), sitesOfAStore)), 1)
+			l, sharers := &lanes[class], min(max(queueing[class], 1), sitesOfAStore)
+			if l.waitingBeside = 0; l.isLate(now) {
+				sharers, l.waitingBeside = max(sharers, late[class]), waiting[class]-len(l.waiting)
+				if len(l.waiting) > 0 {
+					l.lateAt = now
+				}
+			}
+			l.least = max(windows[class].least/float64(sharers), 1)
 			l.size = max(l.size, l.least)
 		}
 	}

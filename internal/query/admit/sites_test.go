@@ -2,6 +2,8 @@ package admit
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -34,6 +36,44 @@ func TestACrowdOnOneWindowNeitherDelaysNorRefusesTheOthers(t *testing.T) {
 			for _, r := range others {
 				require.Zero(t, r.waited)
 			}
+		})
+	}
+}
+
+func TestAnOverloadOfAllSitesIsRefusedInTime(t *testing.T) {
+	for _, class := range []scatter.Class{scatter.Rule, scatter.Refresh, scatter.Light} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.reportsDelay, n.oneMachine = true, true
+			random := rand.New(rand.NewPCG(1, uint64(class)))
+			var reads []*read
+			var late atomic.Int64
+			send := func(length, gap time.Duration) {
+				for i := range length / gap {
+					r := from(fmt.Sprint("client ", int(i)), 6*ms).in(class)
+					r.site = Site(1 + random.IntN(100))
+					reads = append(reads, n.send(r))
+					time.AfterFunc(15*time.Second, func() {
+						select {
+						case <-r.done:
+						default:
+							late.Add(1)
+						}
+					})
+					time.Sleep(gap)
+				}
+			}
+			send(30*time.Second, 2*ms) // three times the capacity
+			refused := n.refused(reads...)
+			t.Log(class, len(reads), len(refused), late.Load())
+			require.Less(t, int(late.Load()), len(reads)/100, "neither answered nor refused in 15 s")
+			require.Greater(t, len(reads)-len(refused), len(reads)/3)
+			for _, r := range refused {
+				require.Less(t, r.waited, 2*time.Second)
+			}
+
+			reads = nil
+			send(10*time.Second, 10*ms)
+			require.Empty(t, n.refused(reads...))
 		})
 	}
 }
