@@ -111,10 +111,11 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	}
 	n.registry.MustRegister(prometheus.CollectorFunc(overridden.Collect))
 	n.rpc.Handle(overrides.MethodRetentions, overridden.ServeRetentions)
+	disk := new(api.Disk)
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: memoryPath, Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
-		ShortOfCores: query.ShortOfCores, HasTenants: f.access.HasTenants, Budgets: overridden.Budgets,
+		ShortOfCores: query.ShortOfCores, Disk: disk.Err, HasTenants: f.access.HasTenants, Budgets: overridden.Budgets,
 	})
 	started.Store(reads)
 	if err := reads.MemoryError(); err != nil {
@@ -183,7 +184,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Name: n.name, Topology: n.current.Load, Peers: n.peers, Server: n.rpc, Query: reads, Ingest: writes, Admin: writes.Admin(), Rules: ruler, Metadata: described,
 		Parser: f.plan.Features.Parser(), Pool: n.pool, Tenants: tenants, Overrides: overridden,
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
-		SpoolDir: n.data, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
+		SpoolDir: n.data, SpoolDisk: disk, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableAdminAPI: f.adminAPI, EnableSettings: f.changeSettings, Flags: flags,
 		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})

@@ -58,6 +58,7 @@ type Config struct {
 	ClientHeader string // names the client, if a request has it
 
 	SpoolDir   string // where large responses wait for their clients
+	SpoolDisk  *Disk  // of that folder
 	SpoolLimit int64  // bytes, for all of them together
 	Timeout    time.Duration
 	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
@@ -90,7 +91,7 @@ func New(cfg Config) *http.ServeMux {
 	s := &server{
 		Config:  cfg,
 		started: cfg.Now(),
-		spooler: &spooler{pool: cfg.Pool, dir: cfg.SpoolDir, diskLimit: cfg.SpoolLimit},
+		spooler: &spooler{pool: cfg.Pool, dir: cfg.SpoolDir, disk: cfg.SpoolDisk, diskLimit: cfg.SpoolLimit},
 		forms:   upload.NewSet(cfg.Pool.Size() / 16),
 		mux:     http.NewServeMux(),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{

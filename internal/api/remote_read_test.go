@@ -30,7 +30,7 @@ func noise(samples int) promql.Series {
 
 func callWith(t *testing.T, memory int64) *call {
 	pool := budget.NewPool("test", memory)
-	c := &call{header: http.Header{}, account: pool.Open(), body: (&spooler{pool: pool, dir: t.TempDir(), diskLimit: 1 << 30}).open(t.Context(), budget.Bulk)}
+	c := &call{header: http.Header{}, account: pool.Open(), body: (&spooler{pool: pool, dir: t.TempDir(), disk: new(Disk), diskLimit: 1 << 30}).open(t.Context(), budget.Bulk)}
 	t.Cleanup(c.body.close)
 	return c
 }

@@ -30,10 +30,15 @@ const (
 	sendTimeout = 30 * time.Second
 )
 
+const pieceBytes = 256 << 10
+
+var pieces = sync.Pool{New: func() any { return new([pieceBytes]byte) }}
+
 // A spooler makes the spools of one node, and bounds them together.
 type spooler struct {
 	pool       *budget.Pool
 	dir        string
+	disk       *Disk
 	diskLimit  int64
 	diskUsed   atomic.Int64
 	memoryUsed atomic.Int64
@@ -44,13 +49,14 @@ type spooler struct {
 // moves to disk when it is large or memory is short, so that a slow client
 // never holds what queries need.
 type spool struct {
-	node    *spooler
-	ctx     context.Context // the request's
-	account *budget.Account
-	memory  *bytes.Buffer // nil once there is a file
-	file    *os.File      // already unlinked
-	onDisk  int64         // counted in node.diskUsed
-	status  int           // of the response, or 0 for 200
+	node     *spooler
+	ctx      context.Context // the request's
+	deadline time.Time       // of that request, if it has one
+	account  *budget.Account
+	memory   *bytes.Buffer // nil once there is a file
+	file     *os.File      // already unlinked
+	onDisk   int64         // counted in node.diskUsed
+	status   int           // of the response, or 0 for 200
 }
 
 func (s *spooler) open(ctx context.Context, class budget.Class) *spool {
@@ -99,7 +105,20 @@ func (s *spool) Write(b []byte) (int, error) {
 		}
 		return 0, failure.New(failure.Busy, "responses that are being sent fill %s of disk: try again, or raise --spool-limit", limit)
 	}
-	return s.file.WriteAt(b, s.onDisk-int64(len(b))) // The file's offset stays at its start, for send.
+	for rest := b; len(rest) > 0; {
+		piece := pieces.Get().(*[pieceBytes]byte) // since a call that hangs outlives b
+		at, n := s.onDisk-int64(len(rest)), copy(piece[:], rest)
+		err := s.node.disk.await(s.ctx, s.deadline, func() error {
+			defer pieces.Put(piece)
+			_, err := s.file.WriteAt(piece[:n], at) // The file's offset stays at its start, for send.
+			return err
+		})
+		if err != nil {
+			return 0, err
+		}
+		rest = rest[n:]
+	}
+	return len(b), nil
 }
 
 // reuseMemory takes a buffer from an earlier response, at the first write and no sooner: thousands of
@@ -118,14 +137,17 @@ func (s *spool) fits(n int) bool {
 }
 
 func (s *spool) spill() error {
-	f, err := os.CreateTemp(s.node.dir, "response")
+	var f *os.File // The collector closes one that comes too late.
+	err := s.node.disk.await(s.ctx, s.deadline, func() (err error) {
+		if f, err = os.CreateTemp(s.node.dir, "response"); err != nil {
+			return err
+		}
+		return os.Remove(f.Name())
+	})
 	if err != nil {
 		return fmt.Errorf("spool the response: %w", err)
 	}
 	s.file = f
-	if err := os.Remove(f.Name()); err != nil {
-		return err
-	}
 	_, err = s.Write(s.memory.Bytes())
 	s.freeMemory()
 	return err
@@ -169,7 +191,7 @@ func (s *spool) send(w http.ResponseWriter) {
 func (s *spool) close() {
 	s.freeMemory()
 	if s.file != nil {
-		s.file.Close()
+		go s.file.Close() // which waits for a write that hangs
 		s.node.diskUsed.Add(-s.onDisk)
 	}
 }

@@ -24,7 +24,7 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 		{size: spoolMemory + 1, pool: 256 << 20, onDisk: true},
 		{size: 1 << 20, pool: 1 << 20, onDisk: true},
 	} {
-		node := &spooler{pool: budget.NewPool("test", c.pool), dir: t.TempDir(), diskLimit: 1 << 30}
+		node := &spooler{pool: budget.NewPool("test", c.pool), dir: t.TempDir(), disk: new(Disk), diskLimit: 1 << 30}
 		body := make([]byte, c.size)
 		rand.Read(body)
 		s := node.open(t.Context(), budget.Bulk)
@@ -49,7 +49,7 @@ func TestSpoolSendsWhatWasWritten(t *testing.T) {
 }
 
 func TestSpoolsShareTheDisk(t *testing.T) {
-	node := &spooler{pool: budget.NewPool("test", 1), dir: t.TempDir(), diskLimit: 1000}
+	node := &spooler{pool: budget.NewPool("test", 1), dir: t.TempDir(), disk: new(Disk), diskLimit: 1000}
 	first, second := node.open(t.Context(), budget.Bulk), node.open(t.Context(), budget.Bulk)
 	_, err := first.Write(make([]byte, 600))
 	require.NoError(t, err)
@@ -64,7 +64,7 @@ func TestSpoolsShareTheDisk(t *testing.T) {
 }
 
 func TestUnreadRepliesLeaveThePoolToQueries(t *testing.T) {
-	node := &spooler{pool: budget.NewPool("test", 16<<20), dir: t.TempDir(), diskLimit: 1 << 30}
+	node := &spooler{pool: budget.NewPool("test", 16<<20), dir: t.TempDir(), disk: new(Disk), diskLimit: 1 << 30}
 	for range 100 {
 		s := node.open(t.Context(), budget.Bulk)
 		defer s.close()

@@ -70,6 +70,8 @@ type Config struct {
 	Budgets func(tenant.Scope, budget.Limits) budget.Limits
 	// ShortOfCores, unless it is nil, reports whether this node's work is waiting for cores just now.
 	ShortOfCores func() bool
+	// Disk, unless it is nil, returns an error while the disk that large replies need hangs.
+	Disk func() error
 }
 
 // leastSharers is how many recent fragments must have wanted the same rows before those are shared.
@@ -112,6 +114,7 @@ type Node struct {
 
 	readiness     atomic.Pointer[error]
 	missesShard   atomic.Bool
+	doubted       atomic.Bool // see doubt
 	warnOfVersion sync.Once
 	stopChecks    context.CancelFunc
 }

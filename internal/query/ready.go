@@ -30,6 +30,8 @@ const (
 	// fail, and reads of the present soon will.
 	behindAfter = 5000
 	checkPeriod = 500 * time.Millisecond
+	// A fault that comes back within relapseWithin, as on a link that flaps, counts at once, and until it has been gone for relapseLasts.
+	relapseWithin, relapseLasts = 30 * time.Second, 5 * time.Second
 	// heardApart is well over how far, in ms, two nodes can differ in their last report of a shard that is lost for both.
 	heardApart = int64(2 * feed.Lease / time.Millisecond)
 )
@@ -66,11 +68,17 @@ func (n *Node) Close() {
 // different times, so a ready node must be found at fault twice in a row.
 func (n *Node) watchReadiness(ctx context.Context) {
 	var previous error
+	var faults faultHistory
 	for ctx.Err() == nil {
 		_ = n.followVersion() // Writes wait for it by themselves.
 		fault, pause := cmp.Or(n.Loss(), errNotHeard), checkPeriod/10
 		if n.Ready() {
 			fault, pause = n.ownFault(ctx), checkPeriod
+			if relapse := faults.note(fault, n.Readiness() == nil); fault != nil {
+				previous = cmp.Or(previous, relapse)
+			} else {
+				fault = n.doubt(ctx, relapse)
+			}
 		}
 		if n.isReplaced(ctx) {
 			fault, pause = ErrRemoved, checkPeriod
@@ -81,6 +89,47 @@ func (n *Node) watchReadiness(ctx context.Context) {
 		previous = fault
 		sleep.For(ctx, pause)
 	}
+}
+
+// A faultHistory tells a fault that keeps coming back from one that has come once.
+type faultHistory struct {
+	countedAt time.Time // when a fault was last found in a node that was not ready
+	relapse   error
+	relapseAt time.Time // when that was last found
+}
+
+// note takes the outcome of a check, and returns the relapse that still counts, if any.
+func (h *faultHistory) note(fault error, ready bool) error {
+	now := time.Now()
+	if now.Sub(h.relapseAt) >= relapseLasts {
+		h.relapse = nil
+	}
+	if fault == nil {
+		return h.relapse
+	}
+	if h.relapse != nil || ready && now.Sub(h.countedAt) < relapseWithin {
+		h.relapse, h.relapseAt = fmt.Errorf("its reads keep failing: %w", fault), now
+	}
+	if !ready {
+		h.countedAt = now
+	}
+	return h.relapse
+}
+
+// doubt returns a relapse, unless no other node would answer reads. Meanwhile this one does not claim to, so not all stay away.
+func (n *Node) doubt(ctx context.Context, relapse error) error {
+	if n.doubted.Store(relapse != nil); relapse == nil {
+		return nil
+	}
+	var s survey
+	n.askOthers(ctx, &s)
+	for _, horizon := range s.horizons {
+		if horizon != noHorizon {
+			return relapse
+		}
+	}
+	n.doubted.Store(false)
+	return nil
 }
 
 // isReplaced reports whether the topology lacks this node, and has one that has been seen to answer reads since, without being behind it.
@@ -125,9 +174,15 @@ func (n *Node) ownFault(ctx context.Context) error {
 }
 
 // horizon returns this node's horizon. It first checks that even the least demanding read would be
-// answered.
+// answered, and that neither its disk nor what it has heard keeps it from answering others.
 func (n *Node) horizon(ctx context.Context) (int64, error) {
 	view, err := n.CouldCover(ctx)
+	if err == nil {
+		err = view.Withheld()
+	}
+	if err == nil && n.config.Disk != nil {
+		err = n.config.Disk()
+	}
 	if err != nil {
 		return noHorizon, err
 	}
@@ -139,6 +194,9 @@ func (n *Node) serveHorizon(ctx context.Context, request []byte) ([]byte, error)
 		return nil, wire.ErrMalformed
 	}
 	horizon, _ := n.horizon(ctx) // the error is this node's to report
+	if n.doubted.Load() {
+		horizon = noHorizon
+	}
 	var e wire.Encoder
 	e.Varint(horizon)
 	return e.B, nil

@@ -113,6 +113,71 @@ func TestQueryNodesThatAreApartLearnFromTheStoresWhoIsCutOff(t *testing.T) {
 	})
 }
 
+// Two query nodes that reach each other, and whose disks a test can make hang.
+func startTwoWithDisks(t *testing.T) (nodes [2]*Node, hangs *[2]atomic.Bool) {
+	c, hangs := storetest.Start(t), new([2]atomic.Bool)
+	layout := *c.Layout
+	layout.Version++
+	layout.Nodes = layout.WithRole(topology.Store)
+	names := []string{"query-0", "query-1"}
+	for _, name := range names {
+		layout.Nodes = append(layout.Nodes, topology.Node{Name: name, Role: topology.Query, RPC: name})
+	}
+	c.SetTopology(t, &layout)
+	for i, name := range names {
+		peers, server := c.Peers(name), transport.NewServer(c.Identity(name))
+		nodes[i] = New(Config{Name: name, Topology: c.Layout, Peers: peers, Server: server, Now: time.Now, Disk: func() error {
+			if hangs[i].Load() {
+				return errors.New("the disk hangs")
+			}
+			return nil
+		}})
+		go server.Serve(c.Network.Listen(name))
+		t.Cleanup(func() { nodes[i].Close(); server.Close(); peers.Close() })
+	}
+	require.Eventually(t, func() bool { return nodes[0].Readiness() == nil && nodes[1].Readiness() == nil }, time.Minute, 10*time.Millisecond)
+	return nodes, hangs
+}
+
+func TestANodeWhoseDiskHangsIsNotReadyUnlessAllDo(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, hangs := startTwoWithDisks(t)
+		hangs[0].Store(true)
+		time.Sleep(2 * time.Second)
+		require.ErrorContains(t, nodes[0].Readiness(), "the disk hangs, while query-1")
+		hangs[1].Store(true)
+		time.Sleep(2 * time.Second)
+		require.NoError(t, nodes[0].Readiness())
+		require.NoError(t, nodes[1].Readiness())
+	})
+}
+
+func TestAFaultThatKeepsComingBackCountsBetweenItsSpells(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		nodes, hangs := startTwoWithDisks(t)
+		flap := func(node int) {
+			hangs[node].Store(true)
+			time.Sleep(2 * time.Second)
+			hangs[node].Store(false)
+			time.Sleep(1500 * time.Millisecond)
+		}
+		flap(0)
+		require.NoError(t, nodes[0].Readiness())
+		flap(0)
+		require.ErrorContains(t, nodes[0].Readiness(), "keep failing")
+		time.Sleep(relapseLasts)
+		require.NoError(t, nodes[0].Readiness())
+
+		flap(0)
+		for range 3 {
+			flap(1)
+			require.True(t, nodes[0].Readiness() == nil || nodes[1].Readiness() == nil)
+			flap(0)
+			require.True(t, nodes[0].Readiness() == nil || nodes[1].Readiness() == nil)
+		}
+	})
+}
+
 // No load balancer sends to a node that has been removed, so it is no reason to drop those that are left.
 func TestAQueryNodeDoesNotDeferToOneThatHasBeenRemoved(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {

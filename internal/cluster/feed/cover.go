@@ -174,6 +174,16 @@ func (v *View) raise(d Demand, mint int64) Demand {
 	return d
 }
 
+// Withheld returns the error for the shards whose replicas within reach would do for a read of the present, but for writes that this node has heard of.
+func (v *View) Withheld() error {
+	plain, now := v.Demand(v.Present, v.Present), monotonic.Now()
+	missing := slices.DeleteFunc(v.uncovered(v.raise(plain, math.MinInt64), now), func(shard int) bool { return electing(v.Shards[shard], plain, now) })
+	if len(missing) > 0 && len(v.uncovered(plain, now)) == 0 {
+		return v.lost(missing, now)
+	}
+	return nil
+}
+
 // Covers reports whether every shard has a replica, under lease, that vouches.
 func (v *View) Covers(d Demand) bool { return len(v.uncovered(d, monotonic.Now())) == 0 }
 
