@@ -16,12 +16,13 @@ func ShortOfCores() bool {
 	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
 }
 
-// AwaitStart waits until this node's cores can take another of a client's reads, which may be a range query.
-func (n *Node) AwaitStart(ctx context.Context, o Options, isRange bool) error {
-	if isRange {
-		return n.queue.AwaitStart(ctx, o.Tenants, o.Client)
+// AwaitStart waits until this node's cores can take another of a client's reads. That of a look-up has only its options.
+func (n *Node) AwaitStart(ctx context.Context, r Request) error {
+	if r.Step == 0 {
+		return n.queue.AwaitQuickStart(ctx, r.Tenants, r.Client)
 	}
-	return n.queue.AwaitQuickStart(ctx, o.Tenants, o.Client)
+	_, askedBefore := n.asks.Get(questionOf(r))
+	return n.queue.AwaitStart(ctx, r.Tenants, r.Client, askedBefore && !r.NoStore && !r.Strong)
 }
 
 // ReadWithin reports whether a client's read has asked to begin in the last d.

@@ -113,6 +113,7 @@ type Node struct {
 	overloadedAt atomic.Pointer[time.Time] // when this node was last found short of cores, or an owner overloaded
 
 	readiness     atomic.Pointer[error]
+	readFailed    chan struct{}
 	missesShard   atomic.Bool
 	doubted       atomic.Bool // see doubt
 	warnOfVersion sync.Once
@@ -207,12 +208,16 @@ type question struct {
 	step, era int64
 }
 
+func questionOf(r Request) question {
+	return question{r.Tenants, xxhash.Sum64String(r.Text), r.Step, r.End / max(r.End-r.Start, r.Step)}
+}
+
 // questionsKept bounds the questions whose askers are counted. Each takes about 150 bytes.
 const questionsKept = 20_000
 
 // countAsk counts one more request for an aligned range, and returns the counter.
 func (n *Node) countAsk(r Request) *atomic.Int64 {
-	key := question{r.Tenants, xxhash.Sum64String(r.Text), r.Step, r.End / max(r.End-r.Start, r.Step)}
+	key := questionOf(r)
 	asks, ok := n.asks.Get(key)
 	if !ok {
 		asks = new(atomic.Int64)
@@ -470,6 +475,9 @@ func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o
 		mark = n.catchUpIfAffordable(ctx, p, o.Tenants)
 	}
 	view, demand, err := n.Cover(ctx, mint, maxt, end)
+	if failure.KindOf(err) == failure.Unavailable {
+		n.noteFailedRead()
+	}
 	if err != nil {
 		return nil, err
 	}

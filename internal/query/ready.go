@@ -38,6 +38,8 @@ const (
 
 var errNotHeard = errors.New("some shards have not been heard from yet; `fanout status` shows which")
 
+var errLinksFlap = errors.New("this node's links come and go")
+
 // ErrRemoved is why a node is not ready once another has replaced it.
 var ErrRemoved = errors.New("this node has been removed from the topology, and another has taken over: stop it")
 
@@ -51,6 +53,7 @@ func (n *Node) ShedsSenders() bool { return n.Readiness() != nil || n.missesShar
 func (n *Node) startChecks() {
 	n.config.Server.Handle(methodHorizon, n.serveHorizon)
 	n.readiness.Store(&errNotHeard)
+	n.readFailed = make(chan struct{}, 1)
 	var ctx context.Context
 	ctx, n.stopChecks = context.WithCancel(context.Background())
 	go n.watchReadiness(ctx)
@@ -87,7 +90,28 @@ func (n *Node) watchReadiness(ctx context.Context) {
 			n.readiness.Store(&fault)
 		}
 		previous = fault
-		sleep.For(ctx, pause)
+		n.awaitCheck(ctx, pause)
+	}
+}
+
+// awaitCheck sleeps until the next check is due, which is sooner once a read has failed.
+func (n *Node) awaitCheck(ctx context.Context, pause time.Duration) {
+	sleep.For(ctx, pause/5)
+	select {
+	case <-n.readFailed:
+	case <-time.After(pause - pause/5):
+	case <-ctx.Done():
+	}
+}
+
+// noteFailedRead is for a read that has found no replica.
+func (n *Node) noteFailedRead() {
+	if n.Readiness() != nil || n.missesShard.Load() { // It knows, and other nodes need their time to notice a common fault.
+		return
+	}
+	select {
+	case n.readFailed <- struct{}{}:
+	default:
 	}
 }
 
@@ -107,7 +131,7 @@ func (h *faultHistory) note(fault error, ready bool) error {
 	if fault == nil {
 		return h.relapse
 	}
-	if h.relapse != nil || ready && now.Sub(h.countedAt) < relapseWithin {
+	if h.relapse != nil || errors.Is(fault, errLinksFlap) || ready && now.Sub(h.countedAt) < relapseWithin {
 		h.relapse, h.relapseAt = fmt.Errorf("its reads keep failing: %w", fault), now
 	}
 	if !ready {
@@ -170,7 +194,11 @@ func (n *Node) ownFault(ctx context.Context) error {
 		return !listed
 	})
 	n.askOthers(ctx, &s)
-	return s.blame()
+	fault := s.blame()
+	if len(s.horizons) == 0 && errors.Is(fault, feed.ErrBehindHeard) { // by a link that has failed since
+		return fmt.Errorf("%w: %w", errLinksFlap, fault)
+	}
+	return fault
 }
 
 // horizon returns this node's horizon. It first checks that even the least demanding read would be
@@ -178,7 +206,7 @@ func (n *Node) ownFault(ctx context.Context) error {
 func (n *Node) horizon(ctx context.Context) (int64, error) {
 	view, err := n.CouldCover(ctx)
 	if err == nil {
-		err = view.Withheld()
+		err = view.BehindHeard()
 	}
 	if err == nil && n.config.Disk != nil {
 		err = n.config.Disk()

@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -174,14 +175,23 @@ func (v *View) raise(d Demand, mint int64) Demand {
 	return d
 }
 
-// Withheld returns the error for the shards whose replicas within reach would do for a read of the present, but for writes that this node has heard of.
-func (v *View) Withheld() error {
-	plain, now := v.Demand(v.Present, v.Present), monotonic.Now()
-	missing := slices.DeleteFunc(v.uncovered(v.raise(plain, math.MinInt64), now), func(shard int) bool { return electing(v.Shards[shard], plain, now) })
-	if len(missing) > 0 && len(v.uncovered(plain, now)) == 0 {
-		return v.lost(missing, now)
+// ErrBehindHeard is in the chain of BehindHeard's errors.
+var ErrBehindHeard = errors.New("this node has heard of later writes")
+
+// BehindHeard returns an error if reads of the present fail since the replicas within reach lack writes that this node has heard of.
+func (v *View) BehindHeard() error {
+	due := v.Heard - showsWithin.Milliseconds()
+	if due > v.Heard { // before anything is heard
+		return nil
 	}
-	return nil
+	plain, now := v.Demand(v.Present, v.Present), monotonic.Now()
+	heard := v.raise(plain, math.MinInt64)
+	heard.SafeTime = min(heard.SafeTime, due)
+	missing := slices.DeleteFunc(v.uncovered(heard, now), func(shard int) bool { return electing(v.Shards[shard], plain, now) })
+	if len(missing) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%w, and %w", v.lost(missing, now), ErrBehindHeard)
 }
 
 // Covers reports whether every shard has a replica, under lease, that vouches.

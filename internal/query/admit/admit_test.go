@@ -702,7 +702,7 @@ func TestRangeQueriesBeginOnlyAsFastAsTheyGetCores(t *testing.T) {
 				time.Sleep(10 * ms)
 				n.reads.Go(func() {
 					sent := time.Now()
-					if failure.KindOf(n.AwaitStart(t.Context(), tenant.Scope{}, "a")) == failure.Shed && time.Since(sent) < decideWithin {
+					if failure.KindOf(n.AwaitStart(t.Context(), tenant.Scope{}, "a", false)) == failure.Shed && time.Since(sent) < decideWithin {
 						refused.Add(1)
 					}
 				})

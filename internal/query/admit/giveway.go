@@ -29,13 +29,13 @@ func (c *concession) deepen(kept float64) {
 	c.endsAt = time.Now().Add(time.Duration((1 - left) * float64(recoveryTime)))
 }
 
-// GiveWay says that this node's writes are slow, and that its goroutines wait for cores. Fewer reads then begin, and fewer
+// GiveWay says that this node's writes are slow, and that its goroutines wait for cores. Fewer range queries then begin, and fewer
 // replies are worked on at once. The windows halve too, since each fragment's replies are merged here.
 func (q *Queue) GiveWay() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.gaveWay.Inc()
-	q.narrowStarts(keptShare)
+	q.lanes[startLane].concession.deepen(keptShare)
 	q.lanes[replyLane].concession.deepen(keptShare)
 	for lanes := range q.bySite() {
 		halve(lanes)

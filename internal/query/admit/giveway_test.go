@@ -18,7 +18,7 @@ func TestFewerQueriesBeginWhileWritesAreStarved(t *testing.T) {
 			var begun atomic.Int64
 			for range usual {
 				n.reads.Go(func() {
-					if sent := time.Now(); n.AwaitStart(t.Context(), tenant.Scope{}, "a") == nil && time.Since(sent) <= 100*ms {
+					if sent := time.Now(); n.AwaitStart(t.Context(), tenant.Scope{}, "a", false) == nil && time.Since(sent) <= 100*ms {
 						begun.Add(1)
 					}
 				})

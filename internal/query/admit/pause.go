@@ -43,7 +43,8 @@ func (q *Queue) noteProgress() {
 func (q *Queue) lookForPause(now time.Time) {
 	if q.wasPaused(now) {
 		q.wokeAt = now
-		q.narrowStarts(leastShare)
+		q.lanes[startLane].concession.deepen(leastShare)
+		q.lanes[quickStartLane].concession.deepen(leastShare)
 	}
 	q.awakeAt, q.usedWhenAwake = now, q.processorTime()
 }

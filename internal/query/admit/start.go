@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -11,23 +12,28 @@ import (
 // keeps its place in a lane until it has been once through that queue. The longer that is, the fewer begin, and the excess waits in the lane.
 //
 // startsPerCore is the most that a lane lets begin while each goroutine that waits for a core has one turn. Each read comes back to
-// that queue a dozen times, so the lanes narrow while it is long, and before a node takes up what has piled up during a pause.
+// that queue a dozen times, so the lane narrows while it is long, and before a node takes up what has piled up during a pause.
 const startsPerCore = 8
 
-// AwaitStart waits until this node's cores can take another range query.
-func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client string) error {
-	return q.awaitStart(ctx, &q.lanes[startLane], tenants, client)
+// AwaitStart waits until this node's cores can take another range query. One that has been asked before is likely to be cached, and goes first.
+func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client string, askedBefore bool) error {
+	r := &Request{Tenants: tenants, Client: client, Asks: new(atomic.Int64)}
+	if askedBefore {
+		r.Asks.Store(mostAsks)
+	}
+	return q.awaitStart(ctx, &q.lanes[startLane], r)
 }
 
-// AwaitQuickStart is AwaitStart for an instant query, which may be an outside ruler's, or a look-up. Those wait behind no range query, and are refused last.
+// AwaitQuickStart is AwaitStart for an instant query, which may be an outside ruler's, or a look-up. Those wait behind no range
+// query, and their lane narrows only after a pause.
 func (q *Queue) AwaitQuickStart(ctx context.Context, tenants tenant.Scope, client string) error {
-	return q.awaitStart(ctx, &q.lanes[quickStartLane], tenants, client)
+	return q.awaitStart(ctx, &q.lanes[quickStartLane], &Request{Tenants: tenants, Client: client})
 }
 
-func (q *Queue) awaitStart(ctx context.Context, l *lane, tenants tenant.Scope, client string) error {
-	now := time.Now()
-	q.readAt.Store(now.UnixNano())
-	leave, err := q.hold(ctx, l, &Request{Tenants: tenants, Client: client, Arrived: now}, 1)
+func (q *Queue) awaitStart(ctx context.Context, l *lane, r *Request) error {
+	r.Arrived = time.Now()
+	q.readAt.Store(r.Arrived.UnixNano())
+	leave, err := q.hold(ctx, l, r, 1)
 	if err != nil {
 		return err
 	}
@@ -41,15 +47,9 @@ func (q *Queue) ReadWithin(d time.Duration) bool {
 	return time.Since(time.Unix(0, q.readAt.Load())) < d
 }
 
-// narrowStarts lets so much as many reads begin at once. The caller holds mu.
-func (q *Queue) narrowStarts(kept float64) {
-	q.lanes[startLane].concession.deepen(kept)
-	q.lanes[quickStartLane].concession.deepen(kept)
-}
-
-// reviewStarts narrows the lanes if reads wait in them while Go's queue is long. The caller holds mu.
+// reviewStarts narrows the lane of range queries if any read waits to begin while Go's queue is long. The caller holds mu.
 func (q *Queue) reviewStarts() {
 	if len(q.lanes[startLane].waiting)+len(q.lanes[quickStartLane].waiting) > 0 && q.ShortOfCores != nil && q.ShortOfCores() {
-		q.narrowStarts(keptShare)
+		q.lanes[startLane].concession.deepen(keptShare)
 	}
 }

@@ -1,7 +1,7 @@
 package admit
 
 import (
-	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,13 +11,13 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
-// startPile has so many reads ask to begin at once, while a pass of Go's queue takes 100 ms. It returns how many have begun so far.
-func startPile(t *testing.T, n *node, reads int, await func(context.Context, tenant.Scope, string) error) *atomic.Int64 {
+// startPile has so many new range queries ask to begin at once, while a pass of Go's queue takes 100 ms. It returns how many have begun so far.
+func startPile(t *testing.T, n *node, reads int) *atomic.Int64 {
 	n.yield = func() { time.Sleep(100 * ms) }
 	begun := new(atomic.Int64)
 	for range reads {
 		n.reads.Go(func() {
-			if await(t.Context(), tenant.Scope{}, "a") == nil {
+			if n.AwaitStart(t.Context(), tenant.Scope{}, "a", false) == nil {
 				begun.Add(1)
 			}
 		})
@@ -29,8 +29,8 @@ func TestFewerReadsBeginWhileGosQueueIsLong(t *testing.T) {
 	for short, wanted := range map[bool]float64{false: 1, true: leastShare} {
 		onNode(t, func(t *testing.T, n *node) {
 			n.ShortOfCores = func() bool { return short }
-			usual := n.lanes[quickStartLane].size
-			begun := startPile(t, n, 10*int(usual), n.AwaitQuickStart)
+			usual := n.lanes[startLane].size
+			begun := startPile(t, n, 10*int(usual))
 			time.Sleep(450 * ms)
 			before := begun.Load()
 			time.Sleep(400 * ms)
@@ -46,7 +46,7 @@ func TestAPileIsTakenUpSlowlyAfterAPause(t *testing.T) {
 		n.noteAwake()
 		time.Sleep(2 * shortestPause)
 		usual := n.lanes[startLane].size
-		begun := startPile(t, n, int(usual), n.AwaitStart)
+		begun := startPile(t, n, int(usual))
 		time.Sleep(150 * ms)
 		require.EqualValues(t, usual*leastShare, begun.Load())
 		n.reads.Wait()
@@ -56,7 +56,7 @@ func TestAPileIsTakenUpSlowlyAfterAPause(t *testing.T) {
 
 func TestAnInstantQueryWaitsBehindNoRangeQuery(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
-		startPile(t, n, 5*int(n.lanes[startLane].size), n.AwaitStart)
+		startPile(t, n, 5*int(n.lanes[startLane].size))
 		time.Sleep(ms)
 		asked := time.Now()
 		require.NoError(t, n.AwaitQuickStart(t.Context(), tenant.Scope{}, "a"))
@@ -65,5 +65,24 @@ func TestAnInstantQueryWaitsBehindNoRangeQuery(t *testing.T) {
 		n.reads.Wait()
 		time.Sleep(time.Second)
 		require.False(t, n.ReadWithin(time.Second))
+	})
+}
+
+func TestNewRangeQueriesAreRefusedACoreBeforeStandingPanels(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.yield, n.lanes[startLane].size = func() { time.Sleep(100 * ms) }, 10
+		refused := map[bool]*atomic.Int64{false: {}, true: {}}
+		for i := range 3000 { // three times what can begin, of which a fifth are standing panels
+			time.Sleep(10 * ms / 3)
+			n.reads.Go(func() {
+				askedBefore := i%5 == 0
+				if n.AwaitStart(t.Context(), tenant.Scope{}, fmt.Sprint(i), askedBefore) != nil {
+					refused[askedBefore].Add(1)
+				}
+			})
+		}
+		n.reads.Wait()
+		require.Greater(t, refused[false].Load(), int64(1500))
+		require.Zero(t, refused[true].Load())
 	})
 }
