@@ -16,7 +16,8 @@ Keep that queue short from both sides, and let the excess wait where it holds li
 
 - **Writes take turns at decoding.** The wait for a turn counts as a wait for a core when a node compares itself with its peers. It does not count for giving way, since reads are not its cause.
 - **A node hands off until it is full,** and no longer only until it is crowded. A starved node became crowded because it was slow, and then stopped shedding. We found that by reading, and did not measure it apart.
-- **All queries and look-ups wait to begin,** not only range queries. The lanes narrow by the length of the run queue, and at once after a pause. Before, only slow writes of over 4 KiB narrowed them.
+- **All queries and look-ups wait to begin,** not only range queries. The lane of range queries narrows by the length of the run queue, and both do at once after a pause. Before, only slow writes of over 4 KiB did that.
+- **A range query that has been asked before begins first.** That lane used to refuse cached panels like any others.
 - **A read whose client has left is dropped** by the state of its socket, as a write already was.
 
 Two query nodes have two threads each. One shares its two cores with four busy loops; the other shares two with three stores and the generator. They get 70 writes a second, of 1,500 series with long labels, and 100 cached panels.
@@ -29,6 +30,17 @@ The builds ran in turn for 15 s each. The machine was busy, and its host took a 
 
 **It costs** a timer for each write, and a system call for each read. A write may wait 100 ms longer while a core stands idle for reads.
 
+With all of it, `pause-query` had a slowest write of 647 ms on four cores, with the race detector. On two cores that other work shared, it still failed twice. There the node got a third of a core, and the backlog lasted 45 s.
+
+## What failed
+
+At first the lane of instant queries narrowed with the run queue too. On 60 stores that starved their query nodes, 40 to 56% of the rules were then refused, where they had been answered in 6 s. Now 3 of 1,400 failed.
+
 ## Not built
+
+Leaving the balancer while starved. The other nodes would get its reads as well as its writes, and it would look well as soon as it had none.
+A node that is stopped for longer than a panel may take, again and again, therefore still sets the p99.
+
+A quicker lab balancer. A cut's first seconds have a p99 of 1.8 s since it needs two checks of 1 s to drop a silent query node, and no other node knows of the requests that wait there. That is already quicker than the chart's own probe.
 
 A 503 before the body is read. A body that waits holds a tenth of what it will when decoded, and a refusal would hold the seal back and have the sender send it again.

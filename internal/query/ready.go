@@ -140,17 +140,16 @@ func (h *faultHistory) note(fault error, ready bool) error {
 	return h.relapse
 }
 
-// doubt returns a relapse, unless no other node would answer reads. Meanwhile this one does not claim to, so not all stay away.
+// doubt returns a relapse, unless it is known that no other node would answer reads. Meanwhile this one does not claim to, so not all stay away.
 func (n *Node) doubt(ctx context.Context, relapse error) error {
 	if n.doubted.Store(relapse != nil); relapse == nil {
 		return nil
 	}
 	var s survey
 	n.askOthers(ctx, &s)
-	for _, horizon := range s.horizons {
-		if horizon != noHorizon {
-			return relapse
-		}
+	maps.DeleteFunc(s.horizons, func(_ string, horizon int64) bool { return horizon == noHorizon })
+	if len(s.horizons)+s.silent > 0 {
+		return relapse
 	}
 	n.doubted.Store(false)
 	return nil
@@ -173,6 +172,9 @@ func (n *Node) isReplaced(ctx context.Context) bool {
 }
 
 func (n *Node) ownFault(ctx context.Context) error {
+	if n.ReadWithin(feed.Lease) {
+		n.others() // so that it is known who is silent by the time that reads fail
+	}
 	s := survey{clockIsOff: n.View().ClockIsOff()}
 	if s.horizon, s.trouble = n.horizon(ctx); s.trouble == nil {
 		if lag := n.View().Present - s.horizon; lag > behindAfter {
