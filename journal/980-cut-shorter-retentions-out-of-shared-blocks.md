@@ -32,3 +32,19 @@ It costs a day of grace that starts again whenever the set or the order of the f
 A restore of one shard after another cannot undo a cut: all must be restored together.
 
 `TestShorterRetentionsLoseNothingEarlyAndShowNothingInPart` is the model: for each sample, since when it has been outside its retention.
+
+## Measured
+
+The stores' CPU for `sum by (region) (rate(http_requests_total[5m]))` over six days of `small` (8,000 series), uncached, on three busy cores. Each figure is the mean of 20 queries, and the rows were run in turn, three times.
+
+| A filter of 2 days | ms |
+| --- | --- |
+| none | 35.5, 36.5, 38.5 |
+| that matches nothing | 43, 45, 42 |
+| that matches one job of eight, by a regular expression | 61, 56, 59 |
+| that matches one status of five, so that neighbours differ | 67, 68.5, 68 |
+
+That is more than the test of labels explains. It was not profiled. The likely causes are that a table of cells hides nothing, so the windows at a floor are read again from chunks, and that the reader is aimed anew at each change of floor.
+Such reads are cached, but for an hour's steps, so it was left.
+
+On one shard of `small`, a cut that retired 61 of 132 million samples took 1 ms in `Apply`. The purge then took the disk from 110 to 66 MB within 2 s, with its three cell files kept, and the samples that were left were those that had shown before.

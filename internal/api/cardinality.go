@@ -46,7 +46,7 @@ func (s *server) cardinalityParams(c *call) cardinalityRequest {
 	default:
 		c.reject("count_method is %.100q: use inmemory or active", method)
 	}
-	r.selector = []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, labels.MetricName, "")}
+	r.selector = []*labels.Matcher{labels.MustNewMatcher(labels.MatchNotEqual, model.MetricNameLabel, "")}
 	if texts := c.Form["selector"]; len(texts) > 1 || len(c.Form.Get("selector")) > longestSelector {
 		c.reject("give one selector, of at most %d bytes", longestSelector)
 	} else if c.Form.Get("selector") != "" {

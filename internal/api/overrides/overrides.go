@@ -17,7 +17,6 @@ import (
 	"time"
 
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 	"go.yaml.in/yaml/v3"
 
@@ -140,7 +139,7 @@ func (t *Tenant) check() error {
 		}
 	}
 	for _, name := range t.DropLabels {
-		if name == "" || name == labels.MetricName || strings.ContainsAny(name, ", ") {
+		if name == "" || name == model.MetricNameLabel || strings.ContainsAny(name, ", ") {
 			return fmt.Errorf("drop_labels: %q cannot be dropped: list one label in each entry, and not the metric's name", name)
 		}
 	}
