@@ -196,10 +196,11 @@ func priceScan(n *plan.Node, g steps.Grid, lookback time.Duration, load Load) pr
 		const day = 24 * 3600_000 // at a window's start, which is read from chunks
 		out.nanos -= sweep * (1 - cellsShare) * load.Tabled / load.Samples * max(span-2*stepped-day, 0) / span
 	}
+	out.nanos += load.Merged * mergeSample // which merged tables save too
 	if tabled {
 		out.nanos *= 1 - (1-cellsShare)*load.Tabled/load.Samples
 	}
-	out.nanos += load.Series*findSeries + load.Copied*findLeader + load.Merged*mergeSample
+	out.nanos += load.Series*findSeries + load.Copied*findLeader
 	return out
 }
 

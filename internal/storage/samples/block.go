@@ -36,7 +36,7 @@ func floorTo(t, unit int64) int64 {
 // day may overlap in time, but no two hold the same sample.
 //
 // The series of one metric lie side by side. A query nearly always names its
-// metric, and so reads one stretch of the file, from the disk or from memory.
+// metric, and so reads one stretch of the file, from the disk or from memory. See inBlockOrder.
 type block struct {
 	*mapped.File
 	blockHeader

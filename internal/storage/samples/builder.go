@@ -188,7 +188,8 @@ func (b *Builder) finishByMetric(w *blockWriter, segments []*index.SegmentFile, 
 		var lease mapped.Lease
 		c, to := cursor{leasedBlock: *from.read(&lease)}, w.day(from.blockHeader)
 		var data mapped.Window
-		for id := range index.ByMetric(readSegments(segments, &lease), seriesIn([]*leasedBlock{&c.leasedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)) {
+		present := seriesIn([]*leasedBlock{&c.leasedBlock}, nil, math.MinInt64, math.MaxInt64, b.next)
+		for id := range inBlockOrder(readSegments(segments, &lease), present, b.Turns, timeRange{from.minT, from.maxT}) {
 			for at := c.first(id); at >= 0; at = c.nextEntry(at) {
 				to.add(nil, id, c.entries.At(at), data.Copy(c.use, c.unchecked(at, at), uint64(at)))
 			}

@@ -17,8 +17,18 @@ type leadership struct {
 	window  timeRange
 	sources []sourceLead // beside the kin's
 	ids     []ID         // of the leaders' copies, ascending
-	places  []int32      // beside ids: in the kin
+	series  []ledSeries  // beside ids
 }
+
+// A ledSeries has what a reader needs of a member of the kin. It goes through these in order, and the members would miss the processor's cache.
+type ledSeries struct {
+	place, source int32 // in the kin
+	kind          pairs.Kind
+	hasRelatives  bool
+}
+
+// isUsual reports whether a series is led, has relatives, and is read without its values. s may be nil.
+func (s *ledSeries) isUsual() bool { return s != nil && s.hasRelatives && s.kind != pairs.Up }
 
 // A sourceLead has the times between which a source leads, if it does so throughout the window.
 type sourceLead struct {
@@ -38,7 +48,7 @@ func (v *View) Distinct(ids []ID, mint, maxt int64) iter.Seq[int] {
 		led := v.led.ids
 		for i, id := range ids {
 			if len(led) > 0 && led[0] == id {
-				if at, led = int(v.led.places[len(v.led.ids)-len(led)]), led[1:]; !yield(i) {
+				if at, led = int(v.led.series[len(v.led.ids)-len(led)].place), led[1:]; !yield(i) {
 					return
 				}
 				continue
@@ -64,7 +74,7 @@ func (v *View) Distinct(ids []ID, mint, maxt int64) iter.Seq[int] {
 
 // DistinctBytes returns the memory that Distinct takes for so many ids.
 func (v *View) DistinctBytes(ids int) int64 {
-	return int64(len(v.kin.ids)/8 + 8 + 12*ids + len(v.kin.sources)*int(unsafe.Sizeof(sourceLead{})))
+	return int64(len(v.kin.ids)/8 + 8 + (8+int(unsafe.Sizeof(ledSeries{})))*ids + len(v.kin.sources)*int(unsafe.Sizeof(sourceLead{})))
 }
 
 // findLed sets v.led, and marks the families of those series as taken.
@@ -93,11 +103,11 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 		}
 	}
 	led = v.Within(led[:0], led, window.from, window.to)
-	places := make([]int32, len(led))
+	series := make([]ledSeries, len(led))
 	for i, id := range led {
 		at = k.place(id, at)
-		places[i] = int32(at)
-		if m := &k.members[at]; m.isTwin {
+		m := &k.members[at]
+		if series[i] = (ledSeries{int32(at), m.source, m.kind, int(m.next) != at}); m.isTwin {
 			taken[m.next/64] |= 1 << (m.next % 64)
 			continue
 		}
@@ -107,7 +117,7 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 			}
 		}
 	}
-	v.led = leadership{window, sources, led, places}
+	v.led = leadership{window, sources, led, series}
 }
 
 // hasOnlyStandbys reports whether all other relatives of a leader's copy, around a window, are copies of its group.
@@ -125,8 +135,8 @@ func (v *View) hasOnlyStandbys(leader int, sources []sourceLead, around timeRang
 	return true
 }
 
-// find returns the place in the kin of a led series, or -1. It is quickest if that is just at or after number near of them, which it updates.
-func (l *leadership) find(id ID, near *int) int {
+// find returns a led series, or nil. It is quickest if that is just at or after number near of them, which it updates.
+func (l *leadership) find(id ID, near *int) *ledSeries {
 	at, found := *near+1, true
 	if at >= len(l.ids) || l.ids[at] != id {
 		if at--; at >= len(l.ids) || l.ids[at] != id {
@@ -134,9 +144,9 @@ func (l *leadership) find(id ID, near *int) int {
 		}
 	}
 	if *near = at; !found {
-		return -1
+		return nil
 	}
-	return int(l.places[at])
+	return &l.series[at]
 }
 
 // newest returns a time after which the view has no sample.

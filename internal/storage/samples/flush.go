@@ -68,7 +68,7 @@ func (db *DB) Cut(c Checkpoint) {
 	db.flushPacer.on.Store(calm && w.head.slotsFilled()) // Any other cut was asked for, or memory is short.
 	v := db.View()
 	defer v.Close()
-	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease)))
+	db.startHead(w.head.successor(v.next, readSegments(v.segments, &v.lease), v.turns))
 	pending.head.passStock(w.head)
 	w.expired, w.forgot = false, false
 	db.publish(func(l *layout) { l.heads = append(l.heads, w.head) })

@@ -106,14 +106,14 @@ func newHead(next ID, capacity int) *head {
 // successor returns the head that follows h. It reserves slots for h's series in the order of a block,
 // whatever the order in which their samples arrive, so that the scan of a metric walks through memory
 // in order.
-func (h *head) successor(next ID, segments []*index.Segment) *head {
+func (h *head) successor(next ID, segments []*index.Segment, turns *Turns) *head {
 	s := newHead(next, h.nextCapacity())
 	s.recent.After(h.recent)
 	if h.slotsFilled() {
 		s.fill = s.capacity
 	}
 	s.order = make([]ID, 0, h.used)
-	for id := range h.byMetric(segments) {
+	for id := range h.byMetric(segments, turns) {
 		s.order = append(s.order, id)
 		page := s.table.page(id)
 		if page == nil {
@@ -186,8 +186,8 @@ func (h *head) crowded(series int) bool {
 }
 
 // byMetric yields the series of a head that is no longer written to, in the order of a block.
-func (h *head) byMetric(segments []*index.Segment) iter.Seq[ID] {
-	return index.ByMetric(segments, seriesIn(nil, []*head{h}, math.MinInt64, math.MaxInt64, h.table.end()))
+func (h *head) byMetric(segments []*index.Segment, turns *Turns) iter.Seq[ID] {
+	return inBlockOrder(segments, seriesIn(nil, []*head{h}, math.MinInt64, math.MaxInt64, h.table.end()), turns, timeRange{h.maxT.Load(), h.maxT.Load()})
 }
 
 // overlaps reports whether the head may have a sample in [mint, maxt].

@@ -14,7 +14,6 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
-	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -217,7 +216,7 @@ func (h *Hold) living(day int64, blocks []*block, lease *mapped.Lease) iter.Seq[
 	return func(yield func(ID) bool) {
 		isNeeded := h.needs(day, lease)
 		present := seriesIn(leaseAll(blocks, lease), nil, math.MinInt64, math.MaxInt64, h.next)
-		for id := range h.pacer.over(index.ByMetric(readSegments(h.held.segments, lease), present)) {
+		for id := range h.pacer.over(inBlockOrder(readSegments(h.held.segments, lease), present, h.turns, timeRange{day, day + dayMillis - 1})) {
 			if isNeeded(id) && !yield(id) {
 				return
 			}
@@ -228,10 +227,7 @@ func (h *Hold) living(day int64, blocks []*block, lease *mapped.Lease) iter.Seq[
 // EachSeries visits those of a block that the checkpoint has, with their labels as they are stored.
 func (h *Hold) EachSeries(ctx context.Context, b Block, visit func(ID, labels.Labels) error) error {
 	return h.read(func(lease *mapped.Lease) error {
-		var names index.Index
-		for _, s := range readSegments(h.held.segments, lease) {
-			names = append(names, s)
-		}
+		names := indexOf(readSegments(h.held.segments, lease))
 		for id := range h.living(b.day, []*block{b.block}, lease) {
 			if err := cmp.Or(visit(id, names.Labels(id)), ctx.Err()); err != nil {
 				return err

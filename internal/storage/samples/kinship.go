@@ -87,11 +87,6 @@ func (k *kin) place(id ID, near int) int {
 	return -1
 }
 
-// isUsualPair reports whether a member has relatives, and is read without its values.
-func (k *kin) isUsualPair(at int) bool {
-	return int(k.members[at].next) != at && k.members[at].kind != pairs.Up
-}
-
 // family yields a place, and those of the rest of its family.
 func (k *kin) family(first int) iter.Seq[int] {
 	return func(yield func(int) bool) {

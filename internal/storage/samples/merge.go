@@ -113,11 +113,10 @@ func (r *Reader) readerOf(which *Reader, times timeRange) *Reader {
 // isMerged reports whether a series of a Joined view must be merged, and if so makes it the one that the merger reads.
 func (r *Reader) isMerged(id ID) bool {
 	m := r.merger
-	if at := m.leadership.find(id, &m.nearLed); at >= 0 {
-		own := &r.view.kin.members[at]
-		m.place, m.kind, m.led = at, own.kind, &m.leadership.sources[own.source]
+	if own := m.leadership.find(id, &m.nearLed); own != nil {
+		m.place, m.kind, m.led = int(own.place), own.kind, &m.leadership.sources[own.source]
 		m.relatives = append(m.relatives[:0], relative{id: id, Source: m.led.Source})
-		if int(own.next) != at || !r.Evaluates {
+		if own.hasRelatives || !r.Evaluates {
 			return true
 		} else if m.led.allAround {
 			return false

@@ -118,11 +118,7 @@ func retiredIn(day int64, floors *retention.Floors, segments []*index.Segment) f
 	if floors.Latest() <= day {
 		return func(ID) bool { return false }
 	}
-	x := make(index.Index, len(segments))
-	for i, s := range segments {
-		x[i] = s
-	}
-	floorOf := retention.Classifier(floors, x.Label)
+	floorOf := retention.Classifier(floors, indexOf(segments).Label)
 	return func(id ID) bool { return floorOf(id) > day }
 }
 

@@ -53,7 +53,7 @@ func (db *DB) write(ctx context.Context, job rewrite, files *draft) (blocks []*b
 		}
 		segments := readSegments(job.segments, &lease)
 		isRetired := retiredIn(w.mainDay, job.retired, segments)
-		for id := range job.pacer.over(index.ByMetric(segments, present)) {
+		for id := range job.pacer.over(inBlockOrder(segments, present, db.layout.Load().undo.turns.Load(), job.times())) {
 			if job.live != nil && !job.live.alive(id) || isRetired(id) {
 				continue
 			}
@@ -82,6 +82,18 @@ func (db *DB) reserveScratch(bytes int64) int64 {
 
 // scratchEntryBytes is what a block's tables take for each entry while they are made.
 const scratchEntryBytes = 42
+
+// times returns those from the first sample of the inputs to the last.
+func (job rewrite) times() timeRange {
+	times := timeRange{math.MaxInt64, math.MinInt64}
+	for _, b := range job.blocks {
+		times = times.cover(timeRange{b.minT, b.maxT})
+	}
+	for _, h := range job.heads {
+		times = times.cover(timeRange{h.minT.Load(), h.maxT.Load()})
+	}
+	return times
+}
 
 // expect returns the last day of the inputs, and how many entries its new block is likely to have at most.
 func (job rewrite) expect() (day int64, entries int) {

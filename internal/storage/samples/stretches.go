@@ -309,7 +309,7 @@ func (r *Reader) prefetchMerged(ids []ID, reach chunk.Reach) (plain []ID) {
 	m, window := r.merger, timeRange{r.MinT, r.MaxT}
 	m.plainIDs, m.leaderIDs = m.plainIDs[:0], m.leaderIDs[:0]
 	for _, id := range ids {
-		if at := m.leadership.find(id, &m.nearLed); at >= 0 && r.view.kin.isUsualPair(at) {
+		if m.leadership.find(id, &m.nearLed).isUsual() {
 			m.leaderIDs = append(m.leaderIDs, id)
 			continue
 		}
@@ -341,9 +341,9 @@ func (r *Reader) endsOfLeaders(ids []ID, e *chunk.Ends) (done bool, err error) {
 	m.leaderIDs, m.hopefuls = m.leaderIDs[:0], m.hopefuls[:0]
 	for i, id := range ids {
 		m.leaderIDs = append(m.leaderIDs, id)
-		if at := m.leadership.find(id, &m.nearLed); at >= 0 && mayWatch && r.view.kin.isUsualPair(at) {
-			s := &m.leadership.sources[r.view.kin.members[at].source]
-			m.hopefuls = append(m.hopefuls, hopeful{int32(i), int32(at), s.from, s.until})
+		if own := m.leadership.find(id, &m.nearLed); mayWatch && own.isUsual() {
+			s := &m.leadership.sources[own.source]
+			m.hopefuls = append(m.hopefuls, hopeful{int32(i), own.place, s.from, s.until})
 			continue
 		}
 		if !r.isMerged(id) {

@@ -13,7 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
-	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 )
 
@@ -126,11 +125,7 @@ func writeCells(ctx context.Context, dir string, of layout, next ID, turns *Turn
 		}
 		w := newCellWriter(files.newPath(dir, cellsSuffix), leased, scratch)
 		read := readSegments(of.segments, &lease)
-		var names index.Index
-		for _, s := range read {
-			names = append(names, s)
-		}
-		if w.sourceOf = names.Label(pairs.StoredLabel); turns != nil {
+		if w.sourceOf = indexOf(read).Label(pairs.StoredLabel); turns != nil {
 			w.merger = &tableMerger{copyReader: newCopyReader(of, next, turns), file: timesOfBlocks(of.blocks)}
 			defer w.merger.close()
 		}
@@ -141,7 +136,7 @@ func writeCells(ctx context.Context, dir string, of layout, next ID, turns *Turn
 		}()
 		const fetchSeries = 128 // which the disk is asked for together
 		var batch []ID
-		for id := range pace.over(index.ByMetric(read, seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next))) {
+		for id := range pace.over(inBlockOrder(read, seriesIn(leased, nil, math.MinInt64, math.MaxInt64, next), turns, timesOfBlocks(of.blocks))) {
 			if batch = append(batch, id); len(batch) < fetchSeries {
 				continue
 			}

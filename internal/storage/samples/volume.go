@@ -147,7 +147,7 @@ func (v *View) estimateCopies(id ID, window timeRange) (longest ID, merging Volu
 			leads, led = leads+1, led+times.clip(timeRange{from, until - 1}).millis()
 		}
 	}
-	merged := max(lived.millis()-led, 0) + max(leads-1, 0)*(pairs.Foresight+pairs.Hindsight)
+	merged := max(lived.millis()-led, 0) + max(leads-1, 0)*(evenBefore+madeWithin+pairs.Hindsight) // which is what Reader.pick decodes
 	merging.Copied = min(max(copies-1, 0), 1)
 	merging.Merged = copies * merged / usualInterval
 	return id, merging

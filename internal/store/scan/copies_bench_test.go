@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
@@ -93,13 +94,14 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 			ts, vs := w.scrapes(shard, i, n)
 			require.NoError(b, builder.Add(copyOf(shown(i), sourceOf("x", w.senders[n])), ts, vs))
 		}
-		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: pulses.Turns()}}
+		builder.Turns = &samples.Turns{Groups: map[pairs.Group]pairs.Turns{sourceOf("x", "a").Group: pulses.Turns()}, Horizon: benchEnd - 120*minute}
 	}
 	require.NoError(b, builder.Finish(samples.Checkpoint{}))
 	db, err := samples.Open(dir, samples.Options{})
 	require.NoError(b, err)
 	b.Cleanup(func() { db.Close() })
 	db.SetTurns(builder.Turns)
+	require.Eventually(b, func() bool { return !db.Thinning() }, time.Minute, 10*time.Millisecond)
 	return db
 }
 
