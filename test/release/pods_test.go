@@ -84,14 +84,14 @@ func TestTheChartsContainersMakeACluster(t *testing.T) {
 	changeTo(fork, "would stop the stores [metrics-store-c-0]")
 }
 
-func TestTheChartBacksUpAndRestores(t *testing.T) {
+func TestTheChartOverridesBacksUpAndRestores(t *testing.T) {
 	t.Parallel()
 	topology := topologyFile(t, "--kubernetes", helmRelease, "--queries", "1")
 	k := &kubelet{T: t, image: unpackImage(t), dir: t.TempDir(), running: map[string]runningPod{}}
 	harness.MustRun(t, harness.Program("fanout-quick"), "certs", "--topology", topology, "--out", k.folder("certs"))
 	const volume = "extraVolumes: [{name: copies, persistentVolumeClaim: {claimName: copies}}], extraVolumeMounts: [{name: copies, mountPath: /client}]"
 	found := func(values ...string) harness.Client {
-		all := render(t, topology, append(values, "--values", file(t, fmt.Sprintf("{founding: true, store: {%s}, backup: {to: /client, %s}}", volume, volume)))...)
+		all := render(t, topology, append(values, "--values", file(t, fmt.Sprintf("{founding: true, runtimeConfig: {overrides: {anonymous: {drop_labels: [id]}}}, store: {%s}, backup: {to: /client, %s}}", volume, volume)))...)
 		for _, pod := range k.apply(all) {
 			k.start(pod)
 		}
@@ -99,7 +99,7 @@ func TestTheChartBacksUpAndRestores(t *testing.T) {
 		return harness.NewClient(t, "http://"+k.addresses["metrics-query-a-0"]+":9090")
 	}
 	now := time.Now()
-	found().Write(harness.Sample(now, 21, "x")).OK()
+	found().Write(harness.Sample(now, 21, "x", "id", "dropped")).OK()
 	job := every[*batch.CronJob](render(t, topology, "--values", file(t, "backup: {to: /client, "+volume+"}")))["metrics-backup"].Spec.JobTemplate.Spec.Template
 	job.Name = "backup"
 	name := regexp.MustCompile(`Backup (\S+) is complete`).FindStringSubmatch(k.run(job, job.Spec.Containers[0]))[1]
@@ -108,7 +108,7 @@ func TestTheChartBacksUpAndRestores(t *testing.T) {
 		pod.process.Stop(0)
 		require.NoError(t, os.RemoveAll(k.folder(pod.Name, "data")))
 	}
-	require.Contains(t, found("--set", "restore.from=/client,restore.backup="+name).Strong().Query("x", now).OK().Body, `"21"`)
+	require.Contains(t, found("--set", "restore.from=/client,restore.backup="+name).Strong().Query(`x{id=""}`, now).OK().Body, `"21"`)
 	restored := k.running["metrics-store-a-0"]
 	restored.process.Stop(0)
 	require.Empty(t, k.start(restored.PodTemplateSpec), "a store that restarts is not restored again")

@@ -70,6 +70,13 @@ rules:
   # With --tenants, in place of those two: the same for each tenant, as in {team-a: {files: {}, configMaps: []}}.
   tenants: {}
 
+# The file of docs/overrides.md, as in {overrides: {team-a: {drop_labels: [id]}}}. Running nodes follow an edit.
+# Giving it for the first time restarts the query nodes, one at a time.
+runtimeConfig: {}
+
+# A Secret with objstore.yml, for the stores' --objstore.config-file: see docs/bucket.md.
+objstoreSecret: ""
+
 alertmanager:
   urls: [] # one for each Alertmanager
   # For URLs with a password: keys of Secrets, each as {name: SECRET, key: KEY}.

@@ -37,3 +37,5 @@ backup:
   extraVolumes: [{name: extra, emptyDir: {}}]
   extraVolumeMounts: [{name: extra, mountPath: /extra}]
 restore: {from: "s3://metrics/fanout", backup: 20270101T020000.000Z}
+objstoreSecret: bucket
+runtimeConfig: {overrides: {a: {drop_labels: [id]}}}

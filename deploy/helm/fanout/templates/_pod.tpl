@@ -9,6 +9,8 @@
 {{- define "fanout.pod" -}}
 {{- $values := .root.Values }}
 {{- $own := get $values .set.role }}
+{{- $hasBucket := and (eq .set.role "store") $values.objstoreSecret }}
+{{- $hasOverrides := and (eq .set.role "query") $values.runtimeConfig }}
 {{- $scheme := $values.http.tls | ternary "HTTPS" "HTTP" -}}
 automountServiceAccountToken: false
 enableServiceLinks: false
@@ -73,6 +75,12 @@ containers:
       {{- if $values.http.serverSecret }}
       - --web.config.file=/web/web.yaml
       {{- end }}
+      {{- if $hasBucket }}
+      - --objstore.config-file=/objstore/objstore.yml
+      {{- end }}
+      {{- if $hasOverrides }}
+      - --runtime-config.file=/overrides/runtime.yaml
+      {{- end }}
       {{- if eq .set.role "query" }}
       {{- include "fanout.queryArgs" .root | nindent 6 }}
       {{- end }}
@@ -104,6 +112,12 @@ containers:
       {{- if $values.http.serverSecret }}
       - {name: web, mountPath: /web}
       {{- end }}
+      {{- if $hasBucket }}
+      - {name: objstore, mountPath: /objstore}
+      {{- end }}
+      {{- if $hasOverrides }}
+      - {name: overrides, mountPath: /overrides}
+      {{- end }}
       {{- if eq .set.role "query" }}
       - {name: rules, mountPath: /rules}
       {{- range $tenant, $_ := .root.Values.rules.tenants }}
@@ -120,6 +134,12 @@ volumes:
   - {name: tmp, emptyDir: {}}
   - {name: topology, configMap: {name: {{ .root.Release.Name }}-topology}}
   - {name: credentials, secret: {secretName: {{ get $values.credentialsSecrets .set.zone | default $values.credentialsSecret | quote }}, defaultMode: 0440}}
+  {{- if $hasBucket }}
+  - {name: objstore, secret: {secretName: {{ quote $values.objstoreSecret }}, defaultMode: 0440}}
+  {{- end }}
+  {{- if $hasOverrides }}
+  - {name: overrides, configMap: {name: {{ .root.Release.Name }}-overrides}}
+  {{- end }}
   {{- with $values.http.serverSecret }}
   - {name: web, secret: {secretName: {{ quote . }}, defaultMode: 0440}}
   {{- end }}

@@ -9,6 +9,15 @@ data:
   {{- if .Values.founding }}
   founding: ""
   {{- end }}
+{{- with .Values.runtimeConfig }}
+---
+apiVersion: v1
+kind: ConfigMap
+metadata:
+  name: {{ $.Release.Name }}-overrides
+data:
+  runtime.yaml: {{ toYaml . | toJson }}
+{{- end }}
 {{- $files := deepCopy .Values.rules.files }}
 {{- range $tenant, $rules := .Values.rules.tenants }}
   {{- range $name, $text := $rules.files }}{{ $_ := set $files (print $tenant "/" $name) $text }}{{ end }}
