@@ -71,13 +71,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 		return false
 	}
 	// The first run's interval is a good guess at the strip's. No Seeker finds the last two samples.
-	if len(s.Chunks) == 0 {
-		return false
-	}
-	first := s.Chunks[0].Data
-	interval := int64(le.Uint32(first[atInterval:]))
-	sparse := choice != LastTwo && g.Step > maxStride*interval
-	if sparse && (interval == 0 || first[atFlags]&(someLate|allLate) != 0 || g.Step%interval != 0) {
+	if len(s.Chunks) == 0 || choice != LastTwo && g.Step > maxStride*int64(le.Uint32(s.Chunks[0].Data[atInterval:])) {
 		return false
 	}
 	ts, vs := s.T, s.V
@@ -90,7 +84,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	if len(ts) > maxStripSlots || !p.open(s, mint, maxt) || width < 2*p.interval || !p.lay(ts, vs) {
 		return false
 	}
-	if choice == LastTwo && width < 2*p.interval+p.spread || sparse && p.spread > 0 {
+	if choice == LastTwo && width < 2*p.interval+p.spread {
 		return false
 	}
 	if !p.findFlaws(choice == WithDrops) || !p.findOdd() {

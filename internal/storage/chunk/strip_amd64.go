@@ -77,7 +77,7 @@ func (k *picker) pick(c *piece, first, last, n int) {
 
 func (k *picker) pickAVX2(c *piece, first, last, n int) {
 	switch span := last - first; {
-	case (span < offsetsPerFetchAVX2*n || k.every%8 == 0 && k.every > 0 && span < 48*n) && cpu.X86.HasBMI2 && k.pickOffsets(c, first, last):
+	case span < offsetsPerFetchAVX2*n && cpu.X86.HasBMI2 && k.pickOffsets(c, first, last):
 	case k.wantsAll() || c.quickerToDecode(span, n, 1):
 		k.decodeAndPick(c, first, last)
 	default:
