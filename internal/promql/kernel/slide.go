@@ -123,15 +123,13 @@ func totals(b *batch, out []float64) {
 	if b.wholeTotals(false, out) {
 		return
 	}
-	least := math.Inf(1)
-	for _, v := range b.vs {
-		if v = math.Abs(v); v < least && v != 0 {
-			least = v
-		}
-	}
+	least := 0.0 // until a window slides
 	slider{
 		extend: extendSum,
 		finish: func(b *batch, i, _ int, earlier, later *moments) float64 {
+			if least == 0 {
+				least = leastSize(b.vs)
+			}
 			n, size := float64(b.hi[i]-b.lo[i]), earlier.size+later.size
 			if !(size < huge && n*size*(4*epsilon) < least) {
 				return steps.Absent
@@ -141,6 +139,17 @@ func totals(b *batch, out []float64) {
 		},
 		fold: func(b *batch, from int, out []float64) { b.foldTotals(false, from, out) },
 	}.run(b, out)
+}
+
+// leastSize returns the least magnitude of the values that are not zero, or +Inf.
+func leastSize(vs []float64) float64 {
+	least := math.Inf(1)
+	for _, v := range vs {
+		if v = math.Abs(v); v < least && v != 0 {
+			least = v
+		}
+	}
+	return least
 }
 
 // means is the mean. Prometheus divides its two floats one by one, so its last bit depends on the

@@ -2,7 +2,9 @@ package operator
 
 import (
 	"context"
+	"slices"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/prometheus/prometheus/util/annotations"
@@ -64,4 +66,23 @@ func RawBytes(n *plan.Node, g steps.Grid, fetched promql.Matrix) int64 {
 	}
 	points := n.Widest(g.Len)
 	return budget.Bound(series*upstream.SeriesBytes(2*points) + histogramBytes*points + upstream.LabelBytes(n.Expr, series, labelBytes))
+}
+
+// rawRange evaluates a query that is one plain range, such as x[1h]. If that has only floats, they are the answer as they
+// were fetched, and the engine would only copy them.
+func (ev *Evaluator) rawRange(ctx context.Context, n *plan.Node, e *parser.MatrixSelector, g steps.Grid, fetch upstream.Fetch) (parser.Value, error) {
+	selector := e.VectorSelector.(*parser.VectorSelector)
+	maxt := n.Span.Start - selector.OriginalOffset.Milliseconds()
+	matrix, err := fetch(ctx, selector.LabelMatchers, maxt-e.Range.Milliseconds()+1, maxt)
+	if err != nil {
+		return nil, err
+	}
+	if slices.ContainsFunc(matrix, func(s promql.Series) bool { return len(s.Histograms) > 0 }) {
+		value, _, err := ev.run(ctx, n, g, func(context.Context, []*labels.Matcher, int64, int64) (promql.Matrix, error) { return matrix, nil })
+		return value, err
+	}
+	for i := range matrix {
+		matrix[i].Floats = slices.DeleteFunc(matrix[i].Floats, func(p promql.FPoint) bool { return steps.IsAbsent(p.F) })
+	}
+	return slices.DeleteFunc(matrix, func(s promql.Series) bool { return len(s.Floats) == 0 }), nil
 }

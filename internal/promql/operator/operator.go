@@ -175,6 +175,10 @@ func (ev *Evaluator) Value(ctx context.Context, n *plan.Node, g steps.Grid, o Op
 		if err := ev.Account.Reserve(workingBytes(n, g)); err != nil {
 			return nil, nil, err
 		}
+		if e := n.PlainRange(); e != nil {
+			matrix, err := ev.rawRange(ctx, n, e, g, o.Fetch)
+			return matrix, nil, err
+		}
 		value, raised, err := ev.run(ctx, n, g, o.Fetch)
 		raiseAll(&annos, n, raised, 0, g.Len)
 		return value, annos, err

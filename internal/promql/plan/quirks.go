@@ -263,3 +263,15 @@ func shifted(node parser.Node) bool {
 	}
 	return false
 }
+
+// PlainRange returns n's expression if that is a range of stored samples with no modifier but an offset, and with no odd times.
+func (n *Node) PlainRange() *parser.MatrixSelector {
+	e, ok := n.Expr.(*parser.MatrixSelector)
+	if !ok || oddTimes(e) {
+		return nil
+	}
+	if s := e.VectorSelector.(*parser.VectorSelector); s.Timestamp != nil || s.Anchored || s.Smoothed {
+		return nil
+	}
+	return e
+}
