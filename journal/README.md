@@ -196,6 +196,7 @@ Add a line here for each new entry; a test checks that.
 | [221](221-keep-tables-of-cells-in-files-that-span-days.md) | Keep tables of cells in files of their own, which span four days |
 | [222](222-sum-rises-in-32-bits.md) | Sum a counter's rises in 32 bits, and what still stands between a scan and its roofline |
 | [312](312-read-a-counters-tables-as-one.md) | Read all of a counter's tables into one list, and why a scan stays far from its roofline |
+| [953](953-why-wide-scans-were-not-halved.md) | Why the aged flagship was not halved |
 | [313](313-overlap-a-readers-misses.md) | Overlap a reader's misses, hide pinned samples in the batch, and read ahead of a scan |
 | [372](372-read-tables-ahead-too.md) | Read directories, entries and checksums ahead, as data is |
 | [373](373-remember-labels-and-share-selections.md) | Remember where a segment has a label, and share selections between groupings |
@@ -247,6 +248,7 @@ Add a line here for each new entry; a test checks that.
 | [214](214-share-rows-in-a-crowd.md) | Share the rows of a small selection among a crowd's queries |
 | [215](215-bridge-gaps-and-keep-ranges.md) | Bridge the gaps of small panels, and keep costly ranges through a pan |
 | [290](290-skip-shards-by-a-census.md) | Skip the shards that a cached census shows to be empty |
+| [952](952-answer-a-look-up-by-witnesses.md) | Answer a look-up by witnesses, and keep the censuses |
 | [840](840-skip-shards-by-their-summaries.md) | Skip shards by a summary that each replica derives from its series |
 | [841](841-let-narrow-fragments-go-their-own-way.md) | Let narrow fragments queue, leave and be hedged by themselves |
 | [291](291-share-subtotals-and-give-a-crowd-one-owner.md) | Share exact subtotals, and give a crowd's rows one owner |
