@@ -248,7 +248,7 @@ Add a line here for each new entry; a test checks that.
 | [214](214-share-rows-in-a-crowd.md) | Share the rows of a small selection among a crowd's queries |
 | [215](215-bridge-gaps-and-keep-ranges.md) | Bridge the gaps of small panels, and keep costly ranges through a pan |
 | [290](290-skip-shards-by-a-census.md) | Skip the shards that a cached census shows to be empty |
-| [952](952-answer-a-look-up-by-witnesses.md) | Answer a look-up by witnesses, and keep the censuses |
+| [952](952-answer-a-look-up-by-examples.md) | Answer a look-up by examples, and keep the censuses |
 | [840](840-skip-shards-by-their-summaries.md) | Skip shards by a summary that each replica derives from its series |
 | [841](841-let-narrow-fragments-go-their-own-way.md) | Let narrow fragments queue, leave and be hedged by themselves |
 | [291](291-share-subtotals-and-give-a-crowd-one-owner.md) | Share exact subtotals, and give a crowd's rows one owner |

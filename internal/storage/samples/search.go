@@ -257,7 +257,7 @@ func (s *Search) LabelNames(ctx context.Context, visit func(string) error) (err 
 		s.view.index().Names(s.present(), c)
 	} else {
 		ofSenders := s.senderCollector(ctx, func(l labels.Label) error { return visit(l.Name) })
-		s.byWitnesses(ctx, index.AllNames, c.Once(visitStored), func(ids []ID) {
+		s.byExamples(ctx, index.AllNames, c.Once(visitStored), func(ids []ID) {
 			s.view.index().NamesOf(ids, c)
 			ofSenders(ids)
 		})
@@ -282,7 +282,7 @@ func (s *Search) LabelValues(ctx context.Context, name string, visit func(string
 			}
 			return visit(l.Value)
 		})
-		s.byWitnesses(ctx, index.Subject(name), visit, func(ids []ID) {
+		s.byExamples(ctx, index.Subject(name), visit, func(ids []ID) {
 			s.view.index().ValuesOf(name, ids, c)
 			ofSenders(ids)
 		})

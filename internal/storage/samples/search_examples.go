@@ -10,9 +10,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
-// byWitnesses visits a subject's strings in the parts of the index that have a selector's matches in groups.
+// byExamples visits a subject's strings in the parts of the index that have a selector's matches in groups.
 // There a look-up costs by its answer. It hands the candidates of the other parts to collect, as inBatches does.
-func (s *Search) byWitnesses(ctx context.Context, of index.Subject, visit func(string) error, collect func([]ID)) {
+func (s *Search) byExamples(ctx context.Context, of index.Subject, visit func(string) error, collect func([]ID)) {
 	derived := func(ms []*labels.Matcher) bool { return slices.ContainsFunc(ms, s.view.isDerived) }
 	if s.AsStored || s.view.showing == asSent || slices.ContainsFunc(s.selectors, derived) { // The index alone cannot tell those matches.
 		s.inBatches(ctx, collect)
@@ -30,7 +30,7 @@ func (s *Search) byWitnesses(ctx context.Context, of index.Subject, visit func(s
 	}
 	for i := 0; i < len(s.selectors) && s.err == nil; i++ {
 		ms := s.selectors[i]
-		rest, err := s.view.index().Witnessed(s.view.forIndex(s.shown(ms)), of, counts, visit, s.account)
+		rest, err := s.view.index().ByExamples(s.view.forIndex(s.shown(ms)), of, counts, visit, s.account)
 		var ids []ID
 		if err = cmp.Or(err, s.err, ctx.Err()); err == nil {
 			ids, err = s.addMatches(nil, rest, ms)

@@ -13,7 +13,7 @@ import (
 )
 
 // Series begin, end and come back while the same few look-ups are repeated, so groups are used long after they were made.
-func TestWitnessesFindWhatAllCandidatesHave(t *testing.T) {
+func TestExamplesFindWhatAllCandidatesHave(t *testing.T) {
 	random, db, cache := rand.New(rand.NewPCG(1, 2)), openWithSeries(t, 0), index.NewCache(1<<20, func() {})
 	selectors := [][]*labels.Matcher{
 		{labels.MustNewMatcher(labels.MatchEqual, nameLabel, "requests")},

@@ -14,7 +14,7 @@ import (
 )
 
 // A menu of a dashboard asks again and again for the few values that one label has among very many series. Each value needs only
-// one series with a sample in the window, its witness. So a segment keeps the matches of such a look-up in groups, one for each value.
+// one series with a sample in the window, its example. So a segment keeps the matches of such a look-up in groups, one for each value.
 // The groups know nothing of time, and so stay true for as long as the segment lasts.
 
 // groups has the series of a segment that a selector matches, group by group. Those of one group ascend.
@@ -40,9 +40,9 @@ type Subject string
 // AllNames asks for the names of the labels.
 const AllNames Subject = ""
 
-// Witnessed visits a subject's strings of the series that satisfy the matchers and that count. It may visit one
+// ByExamples visits a subject's strings of the series that satisfy the matchers and that count. It may visit one
 // several times. It leaves out the parts that have no groups, and returns those.
-func (x Index) Witnessed(ms []*labels.Matcher, of Subject, counts func(ID) bool, visit func(string) error, account *budget.Account) (rest Index, err error) {
+func (x Index) ByExamples(ms []*labels.Matcher, of Subject, counts func(ID) bool, visit func(string) error, account *budget.Account) (rest Index, err error) {
 	for _, p := range x {
 		var g *groups
 		s, ok := p.(*Segment)
@@ -51,26 +51,26 @@ func (x Index) Witnessed(ms []*labels.Matcher, of Subject, counts func(ID) bool,
 		}
 		if g == nil {
 			rest = append(rest, p)
-		} else if err := s.visitWitnessed(g, of, counts, visit); err != nil {
+		} else if err := s.visitExamples(g, of, counts, visit); err != nil {
 			return nil, err
 		}
 	}
 	return rest, nil
 }
 
-func (s *Segment) visitWitnessed(g *groups, of Subject, counts func(ID) bool, visit func(string) error) (err error) {
+func (s *Segment) visitExamples(g *groups, of Subject, counts func(ID) bool, visit func(string) error) (err error) {
 	values, start := s.column(string(of)), uint32(0)
 	for _, group := range g.groups {
-		witness := int(group.end) - 1 // The newest come first, since most windows are recent.
-		for witness >= int(start) && !counts(g.ids[witness]) {
-			witness--
+		example := int(group.end) - 1 // The newest come first, since most windows are recent.
+		for example >= int(start) && !counts(g.ids[example]) {
+			example--
 		}
 		switch {
-		case witness < int(start):
+		case example < int(start):
 		case of != AllNames:
 			err = visit(s.pairValue(values.pair(group.code)))
 		default:
-			row, _ := s.row(g.ids[witness])
+			row, _ := s.row(g.ids[example])
 			for _, pair := range s.rows.at(row) {
 				err = cmp.Or(err, visit(s.pairName(pair)))
 			}

@@ -1,4 +1,4 @@
-# Answer a look-up by witnesses, and keep the censuses
+# Answer a look-up by examples, and keep the censuses
 
 ## Problem, and how we knew
 
@@ -15,7 +15,7 @@ Each value needs one series that has it and a sample in the window. That is two 
 | Use the kept selection, with a class for each value | Not built. It still passes over every match, and on an aged fleet 15 in 16 have ended |
 | A directory of targets on each query node | Not built. It must know each target's gaps, and it would not serve labels that are a series' own |
 | Keep answers for rounded windows on the stores | Not built. An answer is exact only for its own window, and every write touches the newest |
-| **Keep each segment's matches in groups by value, and look for one witness in each** | Below |
+| **Keep each segment's matches in groups by value, and look for one example in each** | Below |
 
 Groups depend only on an immutable segment, so nothing ever outdates them. Times, pins, deletions and HA copies are judged as before, but of one series a value. They live in the cache of columns,
 which makes a table only once going without it has cost as much: here at about the third look-up.
@@ -32,7 +32,7 @@ CPU of one store in ms, the mean of a second of `BenchmarkPanels/dense`, three t
 | `namespace` of `up` | 0.4, 0.4, 0.4 | 0.2, 0.2, 0.2 |
 | The metrics of one region | 9.7, 10.6, 10.0 | 2.7, 3.0, 2.8 |
 
-A first version returned the witnesses' ids to the old code, which read their labels and sorted the values again. That left the metrics at 0.58 of the old cost.
+A first version returned the examples' ids to the old code, which read their labels and sorted the values again. That left the metrics at 0.58 of the old cost.
 
 ## What it costs, and what is left
 
