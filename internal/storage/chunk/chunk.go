@@ -133,7 +133,6 @@ func (c *cursor) next(r *run, mint, maxt int64) bool {
 func (c cursor) decode(mint, maxt int64, markers bool, ts []int64, vs []float64) ([]int64, []float64) {
 	var r run
 	for c.next(&r, mint, maxt) {
-		r.prefetch(mint, maxt, 0)
 		ts, vs = r.decode(mint, maxt, markers, ts, vs)
 	}
 	return ts, vs

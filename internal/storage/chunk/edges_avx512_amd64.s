@@ -209,8 +209,8 @@ some:
 
 // func fetchAVX512(r *run, f *frames, slots *int64, vs *float64, n int)
 //
-// SI has the frames and DI the planes, R10 the run's flags and R11 its divisor. R12 and R13 bound
-// what to prefetch, a little at a time. R14 is two aligned lines of the stack.
+// SI has the frames and DI the planes, R10 the run's flags and R11 its divisor.
+// R14 is two aligned lines of the stack.
 TEXT ·fetchAVX512(SB), $192-40
 	MOVQ    r+0(FP), BX
 	MOVQ    f+8(FP), SI
@@ -220,8 +220,6 @@ TEXT ·fetchAVX512(SB), $192-40
 	MOVQ    (run_values+column_planes)(BX), DI
 	MOVBQZX run_flags(BX), R10
 	MOVQ    run_divisor(BX), R11
-	MOVQ    frames_ahead(SI), R12
-	MOVQ    frames_end(SI), R13
 	LEAQ    63(SP), R14
 	ANDQ    $-64, R14
 
@@ -240,14 +238,6 @@ TEXT ·fetchAVX512(SB), $192-40
 	VPMULLQ.BCST eachByte<>(SB), Z0, Z0
 	CONSTANT($0x3830282018100800, Z1)
 	VPADDQ       Z1, Z0, TRANSPOSE
-
-// AHEAD prefetches the next lines, if any are left.
-#define AHEAD \
-	PREFETCHT0 (R12)    \
-	PREFETCHT0 64(R12)  \
-	ADDQ       $128, R12 \
-	CMPQ       R12, R13 \
-	CMOVQHI    R13, R12
 
 loop:
 	// This is column.frame. DX is the first lane's, and BX how many further the last lane's is.
@@ -286,7 +276,6 @@ unbiased:
 	JGE     wide
 
 	// This is sumBefore where all lanes' planes are among sixteen: shuffles bring each its two.
-	AHEAD
 	MOVQ        frames_starts(SI)(DX*8), AX
 	VPSUBQ.BCST frames_starts(SI)(DX*8), Z3, Z6
 	VPSUBQ      ONES, Z6, Z7
@@ -321,7 +310,6 @@ store:
 	ADDQ      $64, R9
 	SUBQ      $8, CX
 	JGT       loop
-	MOVQ      R12, frames_ahead(SI)
 	VZEROUPPER
 	RET
 
@@ -332,7 +320,6 @@ wide:
 planes:
 	// This is sumBefore, for eight planes. Counts of planes beyond a frame get no weight.
 	VMOVDQA64 Z3, (R14)
-	AHEAD
 	VPXORQ    Z7, Z7, Z7
 	COUNT(0, Z7)
 	COUNT(1, Z7)

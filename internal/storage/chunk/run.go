@@ -218,28 +218,3 @@ func (r *run) readValuesPortable(from int, out []float64) {
 		}
 	}
 }
-
-// prefetch asks for the parts of r that reading [mint, maxt] at some step will need. Finding a value
-// takes three loads that wait for each other; a guess at where the last is lets them overlap.
-func (r *run) prefetch(mint, maxt, step int64) {
-	const (
-		most   = 2048 // bytes of each part, after which the processor has seen the pattern
-		margin = 64   // by which the guess may be off
-	)
-	c, length := &r.values, float64(r.maxT-r.minT+1)
-	if len(c.planes) <= margin || mint > maxt || step > 2*frameLen*r.interval {
-		return
-	}
-	from, to := float64(max(mint, r.minT)-r.minT)/length, float64(min(maxt, r.maxT)-r.minT+1)/length
-	part := func(b []byte) {
-		start := max(0, int(from*float64(len(b)))-margin)
-		prefetch(b[start:min(len(b), start+most, int(to*float64(len(b)))+2*margin)])
-	}
-	prefetch(c.anchors.bytes[:len(c.anchors.bytes)-len(c.planes)])
-	if r.flags&allLate != 0 {
-		part(r.late.bytes[:len(r.late.bytes)-len(c.anchors.bytes)])
-	} else if r.flags&someLate != 0 {
-		part(r.lateSlots[:r.slots/8])
-	}
-	part(c.planes)
-}

@@ -2,7 +2,6 @@ package chunk
 
 import (
 	"math"
-	"unsafe"
 
 	"github.com/fanoutdb/fanout/internal/base/steps"
 )
@@ -101,7 +100,6 @@ func (k *Seeker) visit(s *Series, mint int64, take func(*Stretch)) {
 		if len(tables) > 0 {
 			tables = k.visitTables(tables, s.Chunks[i].MinT, take)
 		}
-		k.lookAhead(s.Chunks[i+1:])
 		for c := (cursor{chunks: s.Chunks[i : i+1]}); c.next(&k.run, mint, maxt); {
 			k.visitRun(&k.run, s.Floor, mint, maxt)
 		}
@@ -116,16 +114,6 @@ func (k *Seeker) visit(s *Series, mint int64, take func(*Stretch)) {
 	k.last.fill(k.last.Len, k.latest)
 }
 
-// lookAhead aims the prefetching at the next chunk. Where the edges will touch most of it, fetching
-// it whole and early hides the wait for memory.
-func (k *Seeker) lookAhead(next []Chunk) {
-	if len(next) > 0 && k.last.Len >= minSweep {
-		data := next[0].Data
-		k.frames.ahead = uintptr(unsafe.Pointer(&data[0]))
-		k.frames.end = k.frames.ahead + uintptr(len(data))
-	}
-}
-
 // enter starts a piece, given its first sample: it is what every edge before it was waiting for.
 func (k *Seeker) enter(first sample) {
 	k.first.fill(k.first.Before(first.t), first)
@@ -137,9 +125,6 @@ func (k *Seeker) enter(first sample) {
 
 // visitRun reads what [mint, maxt] needs of r, and nothing before floor.
 func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
-	if k.last.Len >= minSweep {
-		r.prefetch(mint, maxt, k.last.Step)
-	}
 	from := 0
 	if floor > r.minT {
 		from = r.slotAt(floor-1) + 1
@@ -176,7 +161,6 @@ func (k *Seeker) visitRun(r *run, floor, mint, maxt int64) {
 // frames are a run's anchors and starts, unpacked for the vector code, which reads past the last.
 type frames struct {
 	anchors, starts [maxFrames + 2*lanes]int64
-	ahead, end      uintptr // what is left to prefetch of the next chunk
 }
 
 func (k *Seeker) findDrops(ts []int64, vs []float64) {
