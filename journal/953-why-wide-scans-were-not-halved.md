@@ -29,6 +29,8 @@ Both builds ran at once on one core, once. Equal builds then differ by up to 0.0
 
 | Tried | Panel | AVX-512 | AVX2 | Kept |
 | --- | --- | --- | --- | --- |
+| Delete the Seeker's prefetching, which dated from before chunks were copied to verify them | `[7m]` | 0.96 | 0.99 | Yes |
+| With AVX2, unpack a run's frames once for both edges, in one loop, and count two planes where a run has no more | `[7m]` | | 0.95 | Yes |
 | Lay a punctual series on a strip at any step, so that no edge is located and all windows share one factor | `[7m]` | 0.97 | 0.97 | No |
 | That, and decode one slot in eight where the step allows | `[7m]` | | 1.02 | No. It is in "Lay punctual series on a strip at long steps too", and went in the next commit |
 | Divide by the step with a multiplication, where the profile had 3% | Flagship; month | 1.00; 0.98 | | No. It was four lines, and was not committed |

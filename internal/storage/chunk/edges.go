@@ -212,15 +212,21 @@ func (r *run) quickerToDecode(span, wanted, slotsPerValue int) bool {
 	return wanted >= frameLen/2 && span < wanted*(slotsPerValue+len(r.values.planes)/r.slots)
 }
 
-// fetchByDecoding gives the located edges their values, and says so, if it is quicker to decode all
-// that lies between them.
-func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
-	from, last, wanted := maxSlots, 0, 0
+// located returns the first and the last slot of the located edges, and how many those are.
+func (k *Seeker) located() (from, last, wanted int) {
+	from = maxSlots
 	for _, slots := range [...][]int64{k.first.sweep.slots, k.last.sweep.slots} {
 		if len(slots) > 0 {
 			from, last, wanted = min(from, int(slots[0])), max(last, int(slots[len(slots)-1])), wanted+len(slots)
 		}
 	}
+	return from, last, wanted
+}
+
+// fetchByDecoding gives the located edges their values, and says so, if it is quicker to decode all
+// that lies between them.
+func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
+	from, last, wanted := k.located()
 	if !r.quickerToDecode(last-from, wanted, slotsPerValue) {
 		return false
 	}

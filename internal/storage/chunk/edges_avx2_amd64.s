@@ -22,7 +22,6 @@ EACH(one, 1)
 EACH(two, 2)
 EACH(three, 3)
 EACH(four, 4)
-EACH(seven, 7)
 EACH(lastItem, const_frameLen-1)
 EACH(half, 0.5)
 EACH(whole, 1.0)
@@ -30,49 +29,27 @@ EACH(lowHalf, 0x4330000000000000)  // 2^52
 EACH(highHalf, 0x4530000080000000) // 2^84 + 2^63
 EACH(halves, 0x4530000080100000)   // their sum
 
-// There are too few registers, so what is the same in every lane is on the stack.
-#define BASE 0(R14)
-#define SIGNED 32(R14)
-#define DIVISOR 64(R14)
-#define START_WIDTH 96(R14)
-#define START_MASK 128(R14)
-#define ANCHOR_WIDTH 160(R14)
-#define ANCHOR_MASK 192(R14)
-
 #define VS R9
 #define SLOTS R10
 
+#define DIVISOR Y13
 #define BIT_COUNTS Y14
 #define ONES Y15
 
-// KEEP spreads a value over a place on the stack, and leaves it in Y0 for KEEP_MASK, which keeps so many ones.
-#define KEEP(value, place) VPBROADCASTQ value, Y0; VMOVDQA Y0, place
-#define KEEP_MASK(place) VPSLLVQ Y0, ONES, Y0; VPXOR ONES, Y0, Y0; VMOVDQA Y0, place
+// SPLIT loads the low 32 bits of each of four slots into AX, BX, R11 and R12.
+#define SPLIT \
+	MOVL (SLOTS)(DX*8), AX    \
+	MOVL 8(SLOTS)(DX*8), BX   \
+	MOVL 16(SLOTS)(DX*8), R11 \
+	MOVL 24(SLOTS)(DX*8), R12
 
-// SPLIT loads 32 bits of each of four items, from the given byte on, into AX, BX, R11 and R12.
-#define SPLIT(items, at) \
-	MOVL at(items)(DX*8), AX       \
-	MOVL (at+8)(items)(DX*8), BX   \
-	MOVL (at+16)(items)(DX*8), R11 \
-	MOVL (at+24)(items)(DX*8), R12
-
-// REPEAT ends a pass: DX goes through the CX slots, four at once, and then back to 0.
-#define REPEAT(pass) ADDQ $4, DX; CMPQ DX, CX; JLT pass; XORQ DX, DX
-
-// PACKED loads into out, for each frame in Y2, the bits of a packed list from its item on.
+// NEIGHBOURS loads two words of a list at each of those four places. Y10 gets the first and the third pair, and Y11 the others.
 // It does without a gather, which is slow on most processors that have nothing better than AVX2.
-#define PACKED(bytes, at, width, out) \
-	SPLIT(VS, at)                     \
-	VPBROADCASTQ (bytes)(AX*1), out   \
-	VPBROADCASTQ (bytes)(BX*1), Y9    \
-	VPBROADCASTQ (bytes)(R11*1), Y10  \
-	VPBROADCASTQ (bytes)(R12*1), Y11  \
-	VPBLENDD     $0x0c, Y9, out, out  \
-	VPBLENDD     $0xc0, Y11, Y10, Y10 \
-	VPBLENDD     $0xf0, Y10, out, out \
-	VPMULUDQ     width, Y2, Y8        \
-	VPAND        seven<>(SB), Y8, Y8  \
-	VPSRLVQ      Y8, out, out
+#define NEIGHBOURS(offset, list) \
+	VMOVDQU     offset(list)(AX*8), X10           \
+	VMOVDQU     offset(list)(BX*8), X11           \
+	VINSERTI128 $1, offset(list)(R11*8), Y10, Y10 \
+	VINSERTI128 $1, offset(list)(R12*8), Y11, Y11
 
 // COUNT replaces each byte of a plane with the count of its wanted bits, which Y1 and Y2 have for
 // its low and high nibbles, or with zero in a lane whose frame has no such plane.
@@ -88,10 +65,7 @@ EACH(halves, 0x4530000080100000)   // their sum
 
 // PAIR counts two planes of each lane into out, the second twice.
 #define PAIR(offset, first, second, out) \
-	VMOVDQU     offset(DI)(AX*8), X10           \
-	VMOVDQU     offset(DI)(BX*8), X11           \
-	VINSERTI128 $1, offset(DI)(R11*8), Y10, Y10 \
-	VINSERTI128 $1, offset(DI)(R12*8), Y11, Y11 \
+	NEIGHBOURS(offset, DI)                      \
 	VPUNPCKLQDQ Y11, Y10, out                   \
 	VPUNPCKHQDQ Y11, Y10, Y9                    \
 	COUNT(out, first)                           \
@@ -99,93 +73,69 @@ EACH(halves, 0x4530000080100000)   // their sum
 	VPADDB      Y9, out, out                    \
 	VPADDB      Y9, out, out
 
-// func fetchAVX2(r *run, slots *int64, vs *float64, n int)
+// func fetchAVX2(r *run, f *frames, slots *int64, vs *float64, n int)
 //
-// n is a positive multiple of 4. One loop would wait on its own long chain of loads, so there are
-// three, and each leaves what the next needs in slots and vs. SI has the column's starts, R13 its
-// anchors and DI its planes.
-TEXT ·fetchAVX2(SB), $256-32
-	MOVQ r+0(FP), BX
-	MOVQ slots+8(FP), SLOTS
-	MOVQ vs+16(FP), VS
-	MOVQ n+24(FP), CX
-	MOVQ (run_values+column_starts+packed_bytes)(BX), SI
-	MOVQ (run_values+column_anchors+packed_bytes)(BX), R13
-	MOVQ (run_values+column_planes)(BX), DI
-	LEAQ 31(SP), R14
-	ANDQ $-32, R14
+// n is a positive multiple of 4. SI has the frames and DI the planes, R8 the run's flags and R13 its divisor. DX counts the slots that are done.
+TEXT ·fetchAVX2(SB), NOSPLIT, $0-40
+	MOVQ    r+0(FP), BX
+	MOVQ    f+8(FP), SI
+	MOVQ    slots+16(FP), SLOTS
+	MOVQ    vs+24(FP), VS
+	MOVQ    n+32(FP), CX
+	MOVQ    (run_values+column_planes)(BX), DI
+	MOVBQZX run_flags(BX), R8
+	MOVQ    run_divisor(BX), R13
 
-	VPCMPEQQ ONES, ONES, ONES
-	VMOVDQU  bitCounts<>(SB), BIT_COUNTS
-	KEEP(run_divisor(BX), DIVISOR)
-	KEEP((run_values+column_base)(BX), BASE)
-	KEEP((run_values+column_signed)(BX), SIGNED)
-	KEEP((run_values+column_starts+packed_width)(BX), START_WIDTH)
-	KEEP_MASK(START_MASK)
-	KEEP((run_values+column_anchors+packed_width)(BX), ANCHOR_WIDTH)
-	KEEP_MASK(ANCHOR_MASK)
-	XORQ DX, DX
+	VPCMPEQQ     ONES, ONES, ONES
+	VMOVDQU      bitCounts<>(SB), BIT_COUNTS
+	VPBROADCASTQ run_divisor(BX), DIVISOR
+	XORQ         DX, DX
 
-offsets:
-	VMOVDQU  (SLOTS)(DX*8), Y1
-	VPSRLQ   $const_frameShift, Y1, Y2
-	VPMULUDQ START_WIDTH, Y2, Y0
-	VPSRLQ   $3, Y0, Y0           // the byte that has the frame's start
-	VPMULUDQ ANCHOR_WIDTH, Y2, Y1
-	VPSRLQ   $3, Y1, Y1           // and its anchor
-	VPSLLQ   $32, Y1, Y1
-	VPOR     Y1, Y0, Y0
-	VMOVDQU  Y0, (VS)(DX*8)
-	REPEAT(offsets)
-
-frames:
+loop:
 	// This is column.frame.
 	VMOVDQU (SLOTS)(DX*8), Y1
-	VPSRLQ  $const_frameShift, Y1, Y2
-	VPAND   lastItem<>(SB), Y1, Y1    // j
-	PACKED(SI, 0, START_WIDTH, Y3)
-	PACKED(R13, 4, ANCHOR_WIDTH, Y0)
-	VPSRLVQ START_WIDTH, Y3, Y4
-	VPAND   START_MASK, Y3, Y3        // from
-	VPAND   START_MASK, Y4, Y4        // to
-	VPAND   ANCHOR_MASK, Y0, Y0
-	VPADDQ  BASE, Y0, Y0
-	VPSUBQ  Y3, Y4, Y5
-	VPSLLQ  $8, Y1, Y4
-	VPOR    Y5, Y4, Y4
-	VPSLLQ  $32, Y4, Y4
-	VPOR    Y3, Y4, Y4
-	VMOVDQU Y4, (SLOTS)(DX*8)         // the first plane; above it the number of planes, and j
+	VPAND   lastItem<>(SB), Y1, Y1 // j
+	SPLIT
+	SHRL    $const_frameShift, AX
+	SHRL    $const_frameShift, BX
+	SHRL    $const_frameShift, R11
+	SHRL    $const_frameShift, R12
+	NEIGHBOURS(frames_anchors, SI)
+	VPUNPCKLQDQ Y11, Y10, Y0       // the sum so far
+	NEIGHBOURS(frames_starts, SI)
+	VPUNPCKLQDQ Y11, Y10, Y3       // from
+	VPUNPCKHQDQ Y11, Y10, Y5       // to
+	VPSUBQ  Y3, Y5, Y5             // planes left
+	MOVL    frames_starts(SI)(AX*8), AX
+	MOVL    frames_starts(SI)(BX*8), BX
+	MOVL    frames_starts(SI)(R11*8), R11
+	MOVL    frames_starts(SI)(R12*8), R12
+	TESTQ   $const_signed, R8
+	JZ      unbiased
 
 	// Less j times the bias, which is 0 for 64 planes as it is for none.
 	VPAND   lastItem<>(SB), Y5, Y6
 	VPADDQ  ONES, Y6, Y6
 	VPSLLVQ Y6, Y1, Y6
-	VPAND   SIGNED, Y6, Y6
 	VPSUBQ  Y6, Y0, Y0
-	VMOVDQU Y0, (VS)(DX*8)         // the sum so far
-	REPEAT(frames)
 
-sums:
-	VMOVDQU  (SLOTS)(DX*8), Y3
-	VPSRLQ   $40, Y3, Y1
-	VPSLLVQ  Y1, ONES, Y1
-	VPXOR    ONES, Y1, Y1
-	VPSRLQ   $4, Y1, Y2
-	VPAND    nibbles<>(SB), Y1, Y1
-	VPAND    nibbles<>(SB), Y2, Y2
-	VMOVDQU  (VS)(DX*8), Y0
-	VPSLLQ   $24, Y3, Y5
-	VPSRLQ   $56, Y5, Y5            // planes left
-	VPXOR    Y6, Y6, Y6             // planes done
+unbiased:
+	VPSLLVQ Y1, ONES, Y1
+	VPSRLQ  $4, Y1, Y2
+	VPANDN  nibbles<>(SB), Y1, Y1
+	VPANDN  nibbles<>(SB), Y2, Y2
+	VPXOR   Y6, Y6, Y6            // planes done
 
 planes:
 	// This is sumBefore, for four planes. A byte holds their weighted counts: at most 8 * 15.
-	SPLIT(SLOTS, 0)
 	PAIR(0, zero, one, Y7)
+	TESTQ   $const_narrow, R8
+	JNZ     counted
 	PAIR(16, two, three, Y8)
 	VPSLLQ  $2, Y8, Y8
 	VPADDB  Y8, Y7, Y7
+
+counted:
 	VPSADBW zero<>(SB), Y7, Y7
 	VPSLLVQ Y6, Y7, Y7
 	VPADDQ  Y7, Y0, Y0
@@ -199,25 +149,27 @@ planes:
 	VPSUBQ    Y7, Y5, Y5
 	VPADDQ    Y7, Y3, Y3
 	VMOVDQU   Y3, (SLOTS)(DX*8)
+	SPLIT
 	JMP       planes
 
 summed:
 	// And this is toFloat. Each half of the integer becomes a float exactly, so only their sum rounds.
-	MOVQ     DIVISOR, AX
-	TESTQ    AX, AX
+	TESTQ    R13, R13
 	JZ       store
 	VPSRLQ   $32, Y0, Y1
 	VPBLENDD $0xaa, lowHalf<>(SB), Y0, Y0
 	VPXOR    highHalf<>(SB), Y1, Y1
 	VSUBPD   halves<>(SB), Y1, Y1
 	VADDPD   Y1, Y0, Y0
-	CMPQ     AX, whole<>(SB)
+	CMPQ     R13, whole<>(SB)
 	JEQ      store
 	VDIVPD   DIVISOR, Y0, Y0
 
 store:
 	VMOVDQU Y0, (VS)(DX*8)
-	REPEAT(sums)
+	ADDQ    $4, DX
+	CMPQ    DX, CX
+	JLT     loop
 	VZEROUPPER
 	RET
 

@@ -81,9 +81,10 @@ func (k *picker) pickAVX2(c *piece, first, last, n int) {
 	case k.wantsAll() || c.quickerToDecode(span, n, 1):
 		k.decodeAndPick(c, first, last)
 	default:
+		k.frames.unpack(&c.values, first, last, c.values.base)
 		for j := range k.count {
 			w := &k.sides[j]
-			c.fetchAVX2(k.slotsIn(c, w), w.vs[w.from:w.to])
+			c.fetchAVX2(&k.frames, k.slotsIn(c, w), w.vs[w.from:w.to])
 		}
 	}
 }

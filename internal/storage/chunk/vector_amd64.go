@@ -59,8 +59,11 @@ func (k *Seeker) fetch(r *run) {
 	case !r.useAVX2():
 		k.fetchPlain(r)
 	case !k.fetchByDecoding(r, 1):
-		r.fetchAVX2(k.first.sweep.slots, k.first.values())
-		r.fetchAVX2(k.last.sweep.slots, k.last.values())
+		if from, last, wanted := k.located(); wanted > 0 {
+			k.frames.unpack(&r.values, from, last, r.values.base)
+			r.fetchAVX2(&k.frames, k.first.sweep.slots, k.first.values())
+			r.fetchAVX2(&k.frames, k.last.sweep.slots, k.last.values())
+		}
 	}
 }
 
@@ -97,13 +100,14 @@ func (k *Seeker) fetchAVX512(r *run) {
 // unpack reads the frames that have the slots from the first to the last, and adds a base to their anchors.
 func (fs *frames) unpack(c *column, first, last int, base int64) {
 	f, n := first>>frameShift, last>>frameShift-first>>frameShift+1
-	unpackAVX512(&c.anchors, f, base, 0, &fs.anchors[f], n)
-	unpackAVX512(&c.starts, f, 0, 0, &fs.starts[f], n+1)
+	c.anchors.unpack(f, base, fs.anchors[f:f+n])
+	c.starts.unpack(f, 0, fs.starts[f:f+n+1])
 }
 
-func (r *run) fetchAVX2(slots []int64, vs []float64) {
+// fetchAVX2 takes the frames of the slots.
+func (r *run) fetchAVX2(f *frames, slots []int64, vs []float64) {
 	if n := len(slots) &^ 3; n > 0 {
-		fetchAVX2(r, &slots[0], &vs[:n][0], n)
+		fetchAVX2(r, f, &slots[0], &vs[:n][0], n)
 		slots, vs = slots[n:], vs[n:]
 	}
 	r.fetchPortable(slots, vs)
@@ -140,7 +144,7 @@ func fetchAVX512(r *run, f *frames, slots *int64, vs *float64, n int)
 // fetchAVX2 overwrites the slots.
 //
 //go:noescape
-func fetchAVX2(r *run, slots *int64, vs *float64, n int)
+func fetchAVX2(r *run, f *frames, slots *int64, vs *float64, n int)
 
 // pickAVX512 sets vs[i] to decoded[slots[i]-from]. The slots ascend.
 //
