@@ -80,7 +80,10 @@ func (n *Node) catchUpIfLeading(id int) {
 			if r == nil {
 				return
 			}
-			if err := r.CatchUp(c.ctx, otherShards{n}); err != nil && c.ctx.Err() == nil && time.Now().After(warnAt) {
+			switch err := r.CatchUp(c.ctx, otherShards{n}); {
+			case err == nil: // There may be more to tell by now, for which new series wait.
+				pause, warnAt = 0, time.Now().Add(catchUpPatience)
+			case c.ctx.Err() == nil && time.Now().After(warnAt):
 				n.config.Logger.Warn("a shard waits for others before it serves", "shard", id, "err", err)
 				warnAt = time.Now().Add(6 * catchUpPatience)
 			}
