@@ -47,7 +47,7 @@ It has not been timed on hundreds of stores, where each may have to dial most ot
 
 ## What is still open
 
-Shards have since come to tell of expiry too: see [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md).
+[930](930-promise-absence-only-after-telling.md) has since closed what follows.
 
 A shard whose disks all go back without a command notices a missing history or deletion, but not a missing expiry. The revived series is hidden, and goes once the shard hears of shard 0's floor. A write that comes before that keeps it alive beside its double.
 Telling of each expiry would cost each shard a call and an entry of shard 0's every hour. Comparing floors instead would have shards catch up after any restart that spans an hour's end.

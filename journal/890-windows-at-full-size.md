@@ -56,6 +56,8 @@ We expected the p99 to fall with the calls. But 94% of the dashboards' queries a
 
 ## The default stays `hash`
 
+[932](932-make-windows-the-default.md) has since changed it.
+
 Windows are the better design on [300 stores of one machine](../docs/benchmarks.md#with-windows-on-300-stores), and [an audit](895-audit-windows-on-machines.md) found no wrong answer with them. Two checks are missing: the whole fault suite with windows, and query nodes that restart under the full load.
 
 On that one machine `day` still fails 61 to 68% of its queries, where a throw-away probe with fixed windows had failed 4 to 16%. Its writes wait twice as long as in 0.3.0. We have not traced why.

@@ -35,7 +35,14 @@ A query node asks again after a provisional answer, unless some shard has the ki
 After an ending, new series of keys with several generations wait until shard 0 has reached every shard. While some shard has no leader they get 503, even if it is no candidate of theirs. Reads fail then anyway, within half a minute.
 Each telling takes two entries more in the shard's own log. We have not timed the round of all shards on hundreds of stores.
 
-## What no fix can reach
+## What failed
+
+The first run of `killed-beside-silent` with windows got six replies of 503. The stores of a restarted triple were ready, but shards 1 and 2 were still pausing before they asked shard 0 again.
+Reports now say that a replica is only waiting for that, and reads wait for it as for a shard that catches up.
+
+## What is beyond it
 
 - Shard 0 has one replica left, which lacks the note, while all of A's disks go back. That looks like any restart, which one replica must survive. A replica now waits half a second for a quorum before it answers, so one that lags cannot overtake a sound one.
 - The disks of A and of all its keepers go back. Nothing that is left knows of the ending.
+- Reasoned, and not tested: the disks are from before a window, and a query node has been away since then too. It could begin a series by the old row in the moment before it copies the table again.
+  Any node that has used the new row refuses that shard until the operator accepts the loss, and so restarts the query nodes. To tell of each row as of an ending would make every widening wait for all shards.
