@@ -25,7 +25,17 @@ Only the last was built.
 The probes are spread over the target's series, and more are taken, up to eight, while that tells generations apart. If all that exist agree, the target gets its hint. Otherwise it is new or scattered, and is searched for as before.
 Probes have a queue of their own for each shard, and a node that has just started waits up to 2 s for the table. Calls to a shard used to be 40 ms apart at full size, however few there were. Now they wait only beyond 5,000 a second.
 
-RESULTS
+`medium` was seeded with windows on 48 stores, aged for a day. The cluster was started, and three query nodes took three scrapes as fast as they could. All shared five cores of a machine at a load of about 100.
+The builds ran in turn. The first run after each seeding cost the stores over twice as much, so it is marked. The last column is another seeding, by the plain hash.
+
+| | Searching | Probing | The plain hash |
+| --- | --- | --- | --- |
+| Series searched for, in thousands | 698, 698, 692 | 2.5, 2.5, 4.1 | 0 |
+| Calls to shards | 11,000 | 4,600 | 0 |
+| Query nodes, s of CPU | (6.0), 4.6, 4.8 | 3.2, 3.4, 3.4 | (3.6), 2.6, 2.6, 3.0 |
+| Stores, s of CPU | (35.6), 15.0, 15.8 | 12.1, 14.3, 13.4 | (31.3), 11.8, 11.4, 14.4 |
+
+So a cold node went from 1.7 times the CPU of the plain hash to 1.2. A target here has 800 series, and at full size the same probes serve 6,000. Three earlier runs of each, beside the faults, had the same counts, and times too noisy to compare.
 
 ## What it costs, and what is left
 

@@ -34,6 +34,9 @@ Add a line here for each new entry; a test checks that.
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
 | [930](930-promise-absence-only-after-telling.md) | Promise to lack a series only after other shards have heard of its end |
+| [931](931-probe-a-target-by-a-few-digests.md) | Learn an unseen target's window from a few of its series |
+| [932](932-make-windows-the-default.md) | Make windows the default, and keep a triple's leaders together |
+| [933](933-catch-up-only-with-a-querys-shards.md) | In a large cluster, catch up only with the shards that a query matches |
 | [KP1](bug-KP1-disks-go-back-across-an-untold-deletion.md) | All disks of a shard go back across the end of a series that it had not told of |
 | [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series |
 | [910](910-take-turns-at-a-query-nodes-cores.md) | Take turns at a query node's cores |
