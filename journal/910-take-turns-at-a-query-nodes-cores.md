@@ -18,6 +18,7 @@ Keep that queue short from both sides, and let the excess wait where it holds li
 - **A node hands off until it is full,** and no longer only until it is crowded. A starved node became crowded because it was slow, and then stopped shedding. We found that by reading, and did not measure it apart.
 - **All queries and look-ups wait to begin,** not only range queries. The lane of range queries narrows by the length of the run queue, and both do at once after a pause. Before, only slow writes of over 4 KiB did that.
 - **A range query that has been asked before begins first.** That lane used to refuse cached panels like any others.
+- **After a pause, the pile goes last.** In their order of arrival, the reads that came after it waited 8 to 10 s too, and 39 timed out. With the pile last, none did on that node, in one run each on three busy cores.
 - **A read whose client has left is dropped** by the state of its socket, as a write already was.
 
 Two query nodes have two threads each. One shares its two cores with four busy loops; the other shares two with three stores and the generator. They get 70 writes a second, of 1,500 series with long labels, and 100 cached panels.

@@ -42,6 +42,7 @@ Add a line here for each new entry; a test checks that.
 | [910](910-take-turns-at-a-query-nodes-cores.md) | Take turns at a query node's cores |
 | [911](911-close-the-windows-of-late-sites.md) | Close the windows of late sites |
 | [912](912-count-a-hung-disk-and-a-flapping-link.md) | Count a hung disk and a flapping link as a node's own faults |
+| [913](913-longer-rests-do-not-help-writes.md) | Longer rests do not help writes on stores with one thread |
 | [AD1](bug-AD1-a-deletion-refuses-other-new-series.md) | With windows, a deletion gives 503 to writes of other new series (open) |
 | [780](780-where-the-time-goes-at-full-size.md) | Where the time goes at full size |
 | [781](781-what-0.3.0-cost-beside-0.2.0.md) | What 0.3.0 cost beside 0.2.0 |

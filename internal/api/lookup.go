@@ -73,7 +73,7 @@ func (s *server) parseSelectors(texts []string) ([][]*labels.Matcher, error) {
 func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*encoder, steps.Row)) error {
 	options := c.options()
 	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
-		if err := s.Query.AwaitStart(ctx, query.Request{Options: options}); err != nil {
+		if err := s.Query.AwaitStart(ctx, query.Request{Options: options}, c.sent); err != nil {
 			return query.Stats{}, err
 		}
 		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)

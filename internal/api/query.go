@@ -51,7 +51,7 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 			}
 			r.Start, r.End = now.UnixMilli(), now.UnixMilli()
 		}
-		if err := s.Query.AwaitStart(ctx, r); err != nil {
+		if err := s.Query.AwaitStart(ctx, r, c.sent); err != nil {
 			return query.Stats{}, err
 		}
 		result, err := s.Query.Query(ctx, r, c.account)

@@ -33,6 +33,7 @@ type call struct {
 	header   http.Header  // the response's, if the call succeeds
 	tenants  tenant.Scope // zero without --tenants, and for an operator
 	client   string
+	sent     time.Time      // when it reached this machine
 	payer    *running.Query // for its reads, if it has any
 	account  *budget.Account
 	body     *spool
@@ -48,14 +49,15 @@ func (s *server) serve(e endpoint) http.HandlerFunc { return s.serveAs(budget.Bu
 func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		tenants, err := s.tenantsOf(r)
-		if err == nil && ingest.HasLeftUnread(r.Context()) { // as most have that a node finds after a pause
+		unread, givenUp := ingest.Unread(r.Context())
+		if err == nil && givenUp { // as most have that a node finds after a pause
 			err = context.Canceled
 		}
 		if err != nil {
 			writeFailure(w, err)
 			return
 		}
-		c := &call{Request: r, tenants: tenants, header: http.Header{}, client: s.clientOf(r), payer: new(running.Query), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
+		c := &call{Request: r, sent: time.Now().Add(-unread), tenants: tenants, header: http.Header{}, client: s.clientOf(r), payer: new(running.Query), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
 		defer c.body.close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		arrived := monotonic.Now()

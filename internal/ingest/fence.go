@@ -56,14 +56,14 @@ func WithSocket(ctx context.Context, socket net.Conn) context.Context {
 	return context.WithValue(ctx, socketKey{}, socket)
 }
 
-// HasLeftUnread reports whether the client of a request gave up while that lay in its socket. The server would find out only after the work had begun.
-func HasLeftUnread(ctx context.Context) bool {
+// Unread returns how long a request has lain in its socket, and whether its client gave up meanwhile. The server would find that out only after the work had begun.
+func Unread(ctx context.Context) (_ time.Duration, givenUp bool) {
 	socket, ok := ctx.Value(socketKey{}).(syscall.Conn)
 	if !ok {
-		return false
+		return 0, false
 	}
 	unread, closed := askSocket(socket)
-	return closed && unread >= lastChance
+	return unread, closed && unread >= lastChance
 }
 
 // sendingOf takes the context of a request whose body has yet to be read.

@@ -28,9 +28,12 @@ func TestARequestIsAsOldAsItsSocketSays(t *testing.T) {
 	require.Less(t, time.Since(ask().earliest()), longestTransit)
 
 	require.False(t, ask().isAbandoned())
-	require.False(t, HasLeftUnread(WithSocket(t.Context(), socket)))
+	unread, givenUp := Unread(WithSocket(t.Context(), socket))
+	require.GreaterOrEqual(t, unread, leastStall/3)
+	require.False(t, givenUp)
 	require.NoError(t, sender.Close())
 	require.Eventually(t, func() bool { return time.Since(ask().earliest()) >= longestTransit }, time.Minute, time.Millisecond)
 	require.True(t, ask().isAbandoned())
-	require.True(t, HasLeftUnread(WithSocket(t.Context(), socket)))
+	_, givenUp = Unread(WithSocket(t.Context(), socket))
+	require.True(t, givenUp)
 }

@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"runtime/metrics"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/query/admit"
 )
 
 // ShortOfCores is a Config.ShortOfCores for a node that has its process to itself. It reports whether far more
@@ -16,13 +18,13 @@ func ShortOfCores() bool {
 	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
 }
 
-// AwaitStart waits until this node's cores can take another of a client's reads. That of a look-up has only its options.
-func (n *Node) AwaitStart(ctx context.Context, r Request) error {
-	if r.Step == 0 {
-		return n.queue.AwaitQuickStart(ctx, r.Tenants, r.Client)
+// AwaitStart waits until this node's cores can take another of a client's reads, which reached its machine at some time. That of a look-up has only its options.
+func (n *Node) AwaitStart(ctx context.Context, r Request, sent time.Time) error {
+	start := admit.Start{Tenants: r.Tenants, Client: r.Client, Sent: sent, Quick: r.Step == 0}
+	if !start.Quick && !r.NoStore && !r.Strong {
+		_, start.AskedBefore = n.asks.Get(questionOf(r))
 	}
-	_, askedBefore := n.asks.Get(questionOf(r))
-	return n.queue.AwaitStart(ctx, r.Tenants, r.Client, askedBefore && !r.NoStore && !r.Strong)
+	return n.queue.AwaitStart(ctx, start)
 }
 
 // ReadWithin reports whether a client's read has asked to begin in the last d.

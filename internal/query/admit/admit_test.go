@@ -15,7 +15,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -702,7 +701,7 @@ func TestRangeQueriesBeginOnlyAsFastAsTheyGetCores(t *testing.T) {
 				time.Sleep(10 * ms)
 				n.reads.Go(func() {
 					sent := time.Now()
-					if failure.KindOf(n.AwaitStart(t.Context(), tenant.Scope{}, "a", false)) == failure.Shed && time.Since(sent) < decideWithin {
+					if failure.KindOf(n.AwaitStart(t.Context(), Start{Client: "a"})) == failure.Shed && time.Since(sent) < decideWithin {
 						refused.Add(1)
 					}
 				})

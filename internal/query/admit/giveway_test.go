@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 func TestFewerQueriesBeginWhileWritesAreStarved(t *testing.T) {
@@ -18,7 +16,7 @@ func TestFewerQueriesBeginWhileWritesAreStarved(t *testing.T) {
 			var begun atomic.Int64
 			for range usual {
 				n.reads.Go(func() {
-					if sent := time.Now(); n.AwaitStart(t.Context(), tenant.Scope{}, "a", false) == nil && time.Since(sent) <= 100*ms {
+					if sent := time.Now(); n.AwaitStart(t.Context(), Start{Client: "a"}) == nil && time.Since(sent) <= 100*ms {
 						begun.Add(1)
 					}
 				})

@@ -21,6 +21,7 @@ type Request struct {
 	// Refused says that another query node has refused it. It then takes only room that is free here, and does not queue.
 	Refused atomic.Bool
 
+	sent      time.Time    // see Start
 	onStores  atomic.Int32 // its fragments that have left and not ended
 	heldUpIn  *lane        // the last that kept one for longer than its short bound. Queue.mu guards it
 	followers atomic.Int32

@@ -60,6 +60,7 @@ func (q *Queue) reviewLane(l *lane, site []lane, now time.Time) {
 		l.busy.Add(reviewEvery.Seconds())
 	}
 	l.order(l.rate(now))
+	q.putPileLast(l)
 	heldUp, since := l.heldUp(now)
 	q.noteFull(since, now)
 	if !l.stands(now) {
@@ -72,6 +73,8 @@ func (q *Queue) reviewLane(l *lane, site []lane, now time.Time) {
 	pressed := float64(heldUp) >= max(l.rate(now)*pressedWait.Seconds(), pressedGroups) // so freshness gives way first
 	if len(l.waiting) > largestPile || !q.isWaking(now) {
 		pressed = l.refuse(now, cold) || pressed
+	} else if l.class == startLane || l.class == quickStartLane { // It is slow on purpose.
+		pressed = false
 	}
 	if pressed && l.class != memoryLane {
 		q.pressed.Store(now.UnixNano())

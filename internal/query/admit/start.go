@@ -2,6 +2,7 @@ package admit
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,23 +16,26 @@ import (
 // that queue a dozen times, so the lane narrows while it is long, and before a node takes up what has piled up during a pause.
 const startsPerCore = 8
 
-// AwaitStart waits until this node's cores can take another range query. One that has been asked before is likely to be cached, and goes first.
-func (q *Queue) AwaitStart(ctx context.Context, tenants tenant.Scope, client string, askedBefore bool) error {
-	r := &Request{Tenants: tenants, Client: client, Asks: new(atomic.Int64)}
-	if askedBefore {
+// A Start is a client's read that has yet to begin.
+type Start struct {
+	Tenants tenant.Scope
+	Client  string
+	Sent    time.Time // when it reached this machine, if that is known
+	// Quick is for an instant query, which may be an outside ruler's, or a look-up. Those wait behind no range query, and their lane narrows only after a pause.
+	Quick bool
+	// A range query that was AskedBefore is likely to be cached, and goes first.
+	AskedBefore bool
+}
+
+// AwaitStart waits until this node's cores can take another read.
+func (q *Queue) AwaitStart(ctx context.Context, s Start) error {
+	l, r := &q.lanes[startLane], &Request{Tenants: s.Tenants, Client: s.Client, Arrived: time.Now(), Asks: new(atomic.Int64), sent: s.Sent}
+	if s.Quick {
+		l = &q.lanes[quickStartLane]
+	}
+	if s.AskedBefore {
 		r.Asks.Store(mostAsks)
 	}
-	return q.awaitStart(ctx, &q.lanes[startLane], r)
-}
-
-// AwaitQuickStart is AwaitStart for an instant query, which may be an outside ruler's, or a look-up. Those wait behind no range
-// query, and their lane narrows only after a pause.
-func (q *Queue) AwaitQuickStart(ctx context.Context, tenants tenant.Scope, client string) error {
-	return q.awaitStart(ctx, &q.lanes[quickStartLane], &Request{Tenants: tenants, Client: client})
-}
-
-func (q *Queue) awaitStart(ctx context.Context, l *lane, r *Request) error {
-	r.Arrived = time.Now()
 	q.readAt.Store(r.Arrived.UnixNano())
 	leave, err := q.hold(ctx, l, r, 1)
 	if err != nil {
@@ -52,4 +56,19 @@ func (q *Queue) reviewStarts() {
 	if len(q.lanes[startLane].waiting)+len(q.lanes[quickStartLane].waiting) > 0 && q.ShortOfCores != nil && q.ShortOfCores() {
 		q.lanes[startLane].concession.deepen(keptShare)
 	}
+}
+
+// putPileLast has the reads that lay in their sockets during a pause wait behind those that have come since. They are late
+// already, and many of their clients are about to leave. In their order of arrival, all would be late until the pile was gone. The caller holds mu.
+func (q *Queue) putPileLast(l *lane) {
+	var pile []*group
+	l.waiting = slices.DeleteFunc(l.waiting, func(g *group) bool {
+		sent := g.members[0].sent
+		lay := !sent.IsZero() && sent.Before(q.wokeAt)
+		if lay {
+			pile = append(pile, g)
+		}
+		return lay
+	})
+	l.waiting = append(l.waiting, pile...)
 }

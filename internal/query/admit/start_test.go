@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // startPile has so many new range queries ask to begin at once, while a pass of Go's queue takes 100 ms. It returns how many have begun so far.
@@ -17,7 +15,7 @@ func startPile(t *testing.T, n *node, reads int) *atomic.Int64 {
 	begun := new(atomic.Int64)
 	for range reads {
 		n.reads.Go(func() {
-			if n.AwaitStart(t.Context(), tenant.Scope{}, "a", false) == nil {
+			if n.AwaitStart(t.Context(), Start{Client: "a"}) == nil {
 				begun.Add(1)
 			}
 		})
@@ -54,12 +52,33 @@ func TestAPileIsTakenUpSlowlyAfterAPause(t *testing.T) {
 	})
 }
 
+func TestAPileHoldsUpNoReadThatComesAfterThePause(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		n.processorTime, n.yield = func() time.Duration { return 0 }, func() { time.Sleep(100 * ms) }
+		n.lanes[startLane].size = 8
+		n.noteAwake()
+		sent := time.Now()
+		time.Sleep(2 * shortestPause)
+		for range 96 {
+			n.reads.Go(func() {
+				require.NoError(t, n.AwaitStart(t.Context(), Start{Client: "a", Sent: sent, AskedBefore: true}))
+			})
+		}
+		time.Sleep(10 * ms)
+		later := time.Now()
+		require.NoError(t, n.AwaitStart(t.Context(), Start{Client: "a", Sent: later}))
+		require.Less(t, time.Since(later), 200*ms)
+		n.reads.Wait()
+		require.False(t, n.PressedWithin(time.Minute), "or cached steps could be stale")
+	})
+}
+
 func TestAnInstantQueryWaitsBehindNoRangeQuery(t *testing.T) {
 	onNode(t, func(t *testing.T, n *node) {
 		startPile(t, n, 5*int(n.lanes[startLane].size))
 		time.Sleep(ms)
 		asked := time.Now()
-		require.NoError(t, n.AwaitQuickStart(t.Context(), tenant.Scope{}, "a"))
+		require.NoError(t, n.AwaitStart(t.Context(), Start{Client: "a", Quick: true}))
 		require.Equal(t, 100*ms, time.Since(asked))
 		require.True(t, n.ReadWithin(time.Second))
 		n.reads.Wait()
@@ -76,7 +95,7 @@ func TestNewRangeQueriesAreRefusedACoreBeforeStandingPanels(t *testing.T) {
 			time.Sleep(10 * ms / 3)
 			n.reads.Go(func() {
 				askedBefore := i%5 == 0
-				if n.AwaitStart(t.Context(), tenant.Scope{}, fmt.Sprint(i), askedBefore) != nil {
+				if n.AwaitStart(t.Context(), Start{Client: fmt.Sprint(i), AskedBefore: askedBefore}) != nil {
 					refused[askedBefore].Add(1)
 				}
 			})
