@@ -24,8 +24,8 @@ None of the losing ones was built. They were weighed by reading the code.
 | A backfill into a cold day | Recall the day on all replicas first (the review's) | An import of one tenant would recall the whole year |
 | | Warm three caches first | A restart empties a cache, and the replay then needs the bucket |
 | | **`Apply` leaves the sample out, and the leader looks it up** | A second entry has those that were absent, as of an index. It holds unless a period has been listed since |
-| Proof for the pruner | Age alone | A check that outlasts the delay would list a deleted object. `TestThePrunerDeletesOnlyOnProof` does just that |
-| | **A fence in each shard's log** | It costs at most one upload that is made again |
+| Proof for the pruner | Age alone | A check that outlasts the delay would list a deleted object |
+| | **A fence in each shard's log** | The leader names the keys of the upload that is under way, which the fence then spares |
 | The library | Thanos's `objstore` | It brings Google's and Azure's SDKs, and backups would have two S3 clients. Its file is read into the minio client that they already use |
 
 ## Choice
@@ -41,6 +41,9 @@ The bold rows. What they cost:
 
 - The first version looked for work among blocks and marked periods. A day whose samples were all in the head when it went cold had neither, and was never uploaded. The leader now saves a checkpoint whenever the boundary moves.
 - The claims were plain JSON. The test that flips a bit in each request turned a time into a later one, and an object was never deleted. The same flip in another cluster's file would have dropped a claim. They are now gzipped, for the checksum.
+- The pruner first asked only what the shards list. In seed 21, a store read a stub whose object had gone: with a delay of 20 s, one hung request is enough to be that late with a swap. Now every replica must say which stubs it has.
+- The fence first ended every upload that was under way. Their objects then became strays, which called for the next fence. With a short delay that need never end. This was found by reading.
+- Repeats of a cold query took 0.40, 0.43, 0.38 and only then 0.08 s, since heavy jobs go to the zones in turn, and each replica has its own cache. A cold job now always asks the same replica of each shard.
 - The seeded test once found a damaged object listed. The upload and the read-back had each flipped the same bit. That was the test's fault, which now flips different ones.
 
 ## Wrong guesses

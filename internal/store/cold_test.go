@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
@@ -64,6 +65,11 @@ func TestColdDaysReadAsBeforeAndAreNotCopiedAgain(t *testing.T) {
 		require.NoError(t, err)
 		require.Positive(t, c.requests("read cells"))
 		require.Zero(t, c.requests("read block"), "a long rate needs only the tables")
+		for reads, again := c.requests("read"), 0; again < 3; again++ {
+			_, err := c.answer(coldQueries[0], 9)
+			require.NoError(t, err)
+			require.Equal(t, reads, c.requests("read"), "it goes to the same replicas")
+		}
 		require.Equal(t, before, c.answers(9))
 		c.requireModel()
 		keys, reads := c.awaitPruned(), c.requests("read")
@@ -366,7 +372,7 @@ func TestThePrunerDeletesOnlyOnProof(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startChilled(t, 0)
 		c.store(history(0, 10, daysAgo(4), daysAgo(3), 24), true)
-		// Each check outlasts the delay, so the pruner deletes objects that the leader is about to list.
+		// Each check outlasts the delay, while the pruner fences the shards to delete strays.
 		slow := map[string]bool{}
 		c.setFaults(func(r bucketRequest) bucketFault {
 			if r.kind() == "get block" && !slow[r.store] {
@@ -375,14 +381,30 @@ func TestThePrunerDeletesOnlyOnProof(t *testing.T) {
 			}
 			return noFault
 		})
+		stray := c.Layout.Cluster + "/shard-0/2000-01-01/0123456789abcdef.block"
+		require.NoError(t, c.folder.Put(t.Context(), stray, strings.NewReader("x"), 1))
 		c.set(settings.LocalRetentionName, 2)
 		c.awaitCold()
-		require.Positive(t, c.requests("remove block"))
+		require.Equal(t, 1, c.requests("remove block"))
+		require.Equal(t, len(c.Layout.Shards), c.requests("put block"), "the fence spares the upload that is under way")
 		c.setFaults(nil)
 		c.awaitPruned()
+
+		// An upload that the pruner was not told of may have lost its objects.
+		for _, s := range c.Stores {
+			if r := s.Shard(0); r.Status().Leader {
+				listed := r.Cold().Periods[0]
+				late := &shardpb.ColdPeriod{Start: listed.Start, Through: listed.Through, AsOf: r.Status().Applied}
+				for _, spared := range []uint64{2, 1} {
+					_, err := r.SurveyObjects(t.Context(), true, spared)
+					require.NoError(t, err)
+					require.NoError(t, r.Offload(t.Context(), r.Samples().Contents(), 1, []*shardpb.ColdPeriod{late}))
+					require.Equal(t, listed.ListedAt, r.Cold().Periods[0].ListedAt)
+				}
+			}
+		}
 		c.requireModel()
 
-		stray := c.Layout.Cluster + "/shard-0/2000-01-01/0123456789abcdef.block"
 		others := []string{stray, "other/shard-0/2000-01-01/0123456789abcdef.block", c.Layout.Cluster + "/notes.txt"}
 		var claim bytes.Buffer
 		packed := gzip.NewWriter(&claim)
@@ -399,6 +421,28 @@ func TestThePrunerDeletesOnlyOnProof(t *testing.T) {
 		require.NoFileExists(t, c.folder.Path(stray))
 		require.FileExists(t, c.folder.Path(others[1]))
 		require.FileExists(t, c.folder.Path(others[2]))
+	})
+}
+
+func TestAnObjectStaysWhileAnyReplicaHasItsStub(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 10, daysAgo(4), daysAgo(3), 24), true)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		c.setFaults(func(r bucketRequest) bucketFault {
+			if r.kind() == "get cold.block" && r.store == c.Stores[1].Name() {
+				return refuses
+			}
+			return noFault
+		})
+		c.store(history(0, 10, daysAgo(4), daysAgo(3), 48), true)
+		time.Sleep(5 * coldDeleteDelay)
+		require.Error(t, c.unsettled())
+		c.requireModel()
+		c.setFaults(nil)
+		c.awaitCold()
+		c.awaitPruned()
 	})
 }
 

@@ -18,6 +18,11 @@ type retentionBasis struct {
 	minute, hiddenBefore int64
 }
 
+// MayBeCold reports whether samples from some time on may be in the bucket.
+func (v *View) MayBeCold(mint int64) bool {
+	return v.LocalRetention > 0 && mint < v.Present-v.LocalRetention
+}
+
 // presentRetention returns that for a view. Like the shards, it leaves out of a sample's age any time that only some clocks vouch for.
 // The horizon moves once an hour, since each move invalidates the cached steps that read that hour.
 func (w *Watcher) presentRetention(v *View) *retention.Present {

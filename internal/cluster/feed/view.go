@@ -45,7 +45,9 @@ type View struct {
 	Uneven       *Unevenness
 	// Retention hides more of the series that are not kept longest.
 	Retention *retention.Present
-	Uptime    Uptime
+	// LocalRetention is the setting, in milliseconds.
+	LocalRetention int64
+	Uptime         Uptime
 	// ClocksDoubted says that no sender has agreed with the clocks since the whole cluster started.
 	ClocksDoubted bool
 	// Timelines says which log of each shard all of this is about, and how far that was heard. Generation rises when
@@ -251,7 +253,7 @@ func (w *Watcher) build(now time.Time) *View {
 	if v.Uneven = w.unevenness(v); v.Uneven != nil {
 		v.HiddenBefore = v.Uneven.Before
 	}
-	v.Retention = w.presentRetention(v)
+	v.Retention, v.LocalRetention = w.presentRetention(v), w.settings.Settings.LocalRetention.Milliseconds()
 	w.reviewSplits(v)
 	w.reviewRejoins(v, now)
 	w.pinView(v, now)

@@ -62,7 +62,7 @@ func (u *underWay) of(store *transport.Peer) *atomic.Int64 {
 // owner, and so would fill one zone's replicas of their window. Heavy jobs go to the zones in turn anyway.
 func (g *gather) leastBusy(t *shardJob, usual int) int {
 	const slack = 3 // calls, for the sake of the nearest replica, whose caches are warm
-	if !g.narrow || t.fit < 2 || g.job.Ticket.Class >= Heavy {
+	if !g.narrow || t.fit < 2 || g.job.Cold || g.job.Ticket.Class >= Heavy {
 		return usual
 	}
 	best, least := usual, g.underWay.of(t.stores[usual]).Load()-slack

@@ -2,6 +2,7 @@ package scatter
 
 import (
 	"hash/crc32"
+	"slices"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
@@ -27,6 +28,9 @@ func (g *gather) room(store *transport.Peer) float64 {
 func (g *gather) firstChoice(t *shardJob) int {
 	if t.fit < 2 {
 		return 0
+	}
+	if g.job.Cold {
+		return cachingReplica(t)
 	}
 	usual, slot := 0, g.slot()
 	if ticket := g.job.Ticket; g.job.Spread || ticket.Class >= Heavy {
@@ -67,6 +71,20 @@ func (g *gather) firstChoice(t *shardJob) int {
 		}
 	}
 	return usual
+}
+
+// cachingReplica is the same on all query nodes, whichever they have nearest. The shards of a triple have one each.
+func cachingReplica(t *shardJob) int {
+	fit := t.stores[:t.fit]
+	return slices.IndexFunc(fit, func(store *transport.Peer) bool {
+		rank := 0
+		for _, other := range fit {
+			if other.Name() < store.Name() {
+				rank++
+			}
+		}
+		return rank == t.ID%len(fit)
+	})
 }
 
 // slot is mostly equal for the jobs of a batch, so that they draw alike and still share messages.

@@ -62,6 +62,29 @@ func TestReadsGoWhereCoresAreFree(t *testing.T) {
 	}
 }
 
+func TestAColdJobAlwaysAsksTheSameReplicasAndUsesAllStores(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var mu sync.Mutex
+		asked := map[[2]int]bool{}
+		c := start(t, 6, func(store int) Scanner {
+			return func(ctx context.Context, _ Job, shards []Shard, _ *budget.Account) (Scan, error) {
+				mu.Lock()
+				asked[[2]int{store, shards[0].ID}] = len(shards) == 1
+				mu.Unlock()
+				return answerAfter(ctx, time.Millisecond, shards)
+			}
+		})
+		for admitted := range int64(6) {
+			_, err := c.root.Run(t.Context(), Job{Fragment: []byte{0}, Cold: true, Ticket: Ticket{Class: Heavy, Admitted: admitted + 1}}, c.view, nil)
+			require.NoError(t, err)
+		}
+		require.Len(t, asked, 6)
+		for pair, alone := range asked {
+			require.True(t, alone, pair)
+		}
+	})
+}
+
 func TestOneHeavyJobHasTheCoresOfAllZones(t *testing.T) {
 	for _, share := range sharesOfZones(t, Heavier, 72, 1, [topology.Replicas]float64{}) {
 		require.Greater(t, share, 0.15)

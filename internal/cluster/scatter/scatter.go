@@ -56,6 +56,7 @@ type Job struct {
 	SizeOnly bool              // it reads only indexes, so the metrics leave it out
 	Bulky    bool              // its partials are large, and merged they are little larger than one
 	Spread   bool              // it costs each store far more than a message does, so it has the cores of all zones, as a heavy job has
+	Cold     bool              // it may read the bucket, so each shard's goes to the one replica that will have that in its cache
 	Work     time.Duration     // the price that its fullest store is expected to have, if the other stores will not tell that
 	Linger   time.Duration     // how long it may wait for other jobs, to share their messages. It cannot be cancelled meanwhile
 }

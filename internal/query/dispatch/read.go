@@ -118,6 +118,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	}
 	pin, asked := r.Pin, r.Asked(f)
 	job := scatter.Job{Fragment: encodeFor(asked.First(), *f), Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Only: asked, Bulky: f.IsBulky()}
+	if mint, _ := f.Window(); f.Root != nil {
+		job.Cold = r.View.MayBeCold(mint)
+	}
 	if pin.Heard {
 		job.QuietSince = r.View.QuietSince(f.Window())
 	}

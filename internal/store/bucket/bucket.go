@@ -7,6 +7,7 @@
 //	check.go    before that, another replica compares them with its own checkpoint
 //	swap.go     each replica then swaps its blocks for the stubs
 //	prune.go    the leader of shard 0 deletes the objects that no shard lists or ever will
+//	turn.go     what it must know of the uploads that are under way
 //	objects.go  their keys, and the requests
 //
 // None of this holds up a write or a read, or counts towards a replica's health. Reads go through package mapped's cache.
@@ -36,7 +37,7 @@ import (
 type Options struct {
 	Place      place.Place
 	CacheBytes int64
-	// DeleteDelay is how long an object stays once no shard lists it. It is for the replicas that still have its stub, and for a recovery from an old disk.
+	// DeleteDelay is how long an object stays once no shard lists it. It is for running reads and backups, and for a recovery from an old disk.
 	DeleteDelay time.Duration
 }
 
@@ -63,6 +64,7 @@ type Worker struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	checking chan struct{} // holds a token during each check
+	turn     turn
 	failures *prometheus.CounterVec
 	deleted  prometheus.Counter
 }
@@ -121,7 +123,9 @@ func (k *Worker) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	defer cancel()
 	defer context.AfterFunc(k.ctx, cancel)()
 	if call.Check == nil {
-		survey, err := r.SurveyObjects(ctx, call.Fence)
+		upload, keys := k.turn.of(r.ID) // first, since its keys may be listed and forgotten meanwhile
+		survey, err := r.SurveyObjects(ctx, call.Fence, upload)
+		survey.Keys = append(survey.Keys, keys...)
 		return wire.Marshal(survey), err
 	}
 	if err := k.check(ctx, &r, call.Check); err != nil {

@@ -26,6 +26,7 @@ import (
 
 // An object is deleted only on proof that the cluster will never list it. The pruner lists the bucket, and then has each shard commit a
 // fence and say what it lists. An upload that had begun by then cannot be listed past the fence. The answers must cover all hashes.
+// Each replica also says which stubs it has, since it may have yet to swap them.
 //
 // A cluster that was restored from a backup uses the objects of the one that was backed up, which may still run. So each cluster, and each
 // history of one, keeps a file of claims in the bucket. A pruner deletes only in its own cluster's folder, and nothing that another claims.
@@ -194,7 +195,7 @@ func (p *pruner) readClaims(ctx context.Context, ownKey string, unused map[strin
 	return own, othersErr
 }
 
-// survey returns the keys that the cluster's shards list. A shard that has yet to split off does not answer, and need not.
+// survey returns the keys that the cluster's shards and replicas need. A shard that has yet to split off does not answer, and need not.
 func (p *pruner) survey(ctx context.Context, fence bool) (map[string]bool, error) {
 	var mu sync.Mutex
 	var answers []*shardpb.Survey
@@ -203,7 +204,7 @@ func (p *pruner) survey(ctx context.Context, fence bool) (map[string]bool, error
 	all.SetLimit(requestsAtOnce)
 	for id, stores := range p.Topology().Shards {
 		all.Go(func() error {
-			answer, err := p.ask(ctx, stores, wire.Marshal(&shardpb.BucketCall{Shard: uint32(id), Fence: fence}))
+			answer, err := p.ask(ctx, id, stores, fence)
 			mu.Lock()
 			defer mu.Unlock()
 			if err != nil {
@@ -231,22 +232,40 @@ func (p *pruner) survey(ctx context.Context, fence bool) (map[string]bool, error
 	return used, nil
 }
 
-// ask returns the first answer of some stores.
-func (p *pruner) ask(ctx context.Context, stores []string, call []byte) (_ *shardpb.Survey, err error) {
+// ask returns what a shard's stores say together. With fence all must answer, and the leader must be among them.
+func (p *pruner) ask(ctx context.Context, id int, stores []string, fence bool) (all *shardpb.Survey, problem error) {
+	call, keys := wire.Marshal(&shardpb.BucketCall{Shard: uint32(id), Fence: fence}), map[string]bool{}
 	for _, store := range stores {
-		ctx, cancel := context.WithTimeout(ctx, surveyWait)
-		var reply []byte
-		if store == p.Name {
-			reply, err = p.Answer(ctx, call)
-		} else {
-			reply, err = p.Call(ctx, store, call)
+		answer, err := p.askStore(ctx, store, call)
+		if err != nil {
+			problem = fmt.Errorf("%s: %w", store, err)
+			continue
 		}
-		if cancel(); err == nil {
-			answer := new(shardpb.Survey)
-			return answer, wire.Unmarshal(reply, answer)
+		for _, key := range answer.Keys {
+			keys[key] = true
+		}
+		if answer.Fenced == fence {
+			all = answer
 		}
 	}
-	return nil, cmp.Or(err, errors.New("it has no store"))
+	if all == nil || fence && problem != nil {
+		return nil, cmp.Or(problem, errors.New("none of its stores leads it"))
+	}
+	all.Keys = slices.Collect(maps.Keys(keys))
+	return all, nil
+}
+
+func (p *pruner) askStore(ctx context.Context, store string, call []byte) (_ *shardpb.Survey, err error) {
+	ctx, cancel := context.WithTimeout(ctx, surveyWait)
+	defer cancel()
+	var reply []byte
+	if store == p.Name {
+		reply, err = p.Answer(ctx, call)
+	} else {
+		reply, err = p.Call(ctx, store, call)
+	}
+	answer := new(shardpb.Survey)
+	return answer, cmp.Or(err, wire.Unmarshal(reply, answer))
 }
 
 func (p *pruner) remove(ctx context.Context, keys []string) error {

@@ -128,12 +128,14 @@ func (u *uploader) takeTurn(r *shard.Replica, s *ledShard) error {
 		return err
 	}
 	var err error
+	upload := u.turn.begin(r.ID)
+	defer u.turn.end()
 	contents := r.Samples().Contents()
 	var listings []*shardpb.ColdPeriod
 	for i := 0; i < len(due) && err == nil && time.Since(began) < turnLength && leads(r); i++ {
 		start := due[i].Start
 		var listing *shardpb.ColdPeriod
-		if listing, err = u.upload(r, s, start, max(c.Fence, c.PurgedAt, due[i].WrittenAt, due[i].ListedAt)); errors.Is(err, errTooSoon) {
+		if listing, err = u.upload(r, s, start, max(c.Fence, c.SurveyedAt, c.PurgedAt, due[i].WrittenAt, due[i].ListedAt)); errors.Is(err, errTooSoon) {
 			s.periods[start], err = s.periods[start].longer(longestShardPause), nil
 			continue
 		} else if err != nil {
@@ -150,7 +152,7 @@ func (u *uploader) takeTurn(r *shard.Replica, s *ledShard) error {
 	}
 	ctx, cancel := context.WithTimeout(u.ctx, logWait)
 	defer cancel()
-	return errors.Join(err, r.Offload(ctx, contents, listings))
+	return errors.Join(err, r.Offload(ctx, contents, upload, listings))
 }
 
 // upload returns a period's new listing once that has been checked, or nil if it needs none.
@@ -171,6 +173,7 @@ func (u *uploader) upload(r *shard.Replica, s *ledShard, start int64, index uint
 	if d.hasOldBlocks() && !isOutdated(w.cold, w.old) {
 		return nil, nil
 	}
+	u.turn.add(d.files)
 	if err := u.put(u.ctx, d.files); err != nil {
 		return nil, err
 	}

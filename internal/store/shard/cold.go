@@ -84,7 +84,10 @@ func (m *Machine) editCold(change func(*shardpb.Cold)) {
 }
 
 func copyOfCold(c *shardpb.Cold) *shardpb.Cold {
-	return &shardpb.Cold{Before: c.Before, MovedAt: c.MovedAt, Deleted: c.Deleted, Fence: c.Fence, ListedAt: c.ListedAt, PurgedAt: c.PurgedAt, Periods: slices.Clone(c.Periods)}
+	return &shardpb.Cold{
+		Before: c.Before, MovedAt: c.MovedAt, Deleted: c.Deleted, Fence: c.Fence, SurveyedAt: c.SurveyedAt, Spared: c.Spared,
+		ListedAt: c.ListedAt, PurgedAt: c.PurgedAt, Periods: slices.Clone(c.Periods),
+	}
 }
 
 func setPeriod(c *shardpb.Cold, p *shardpb.ColdPeriod) {
@@ -194,8 +197,8 @@ func (m *Machine) purgingCold() bool {
 
 // Offload lists some periods' objects, which were made from these contents, and which another replica has compared with its own.
 // It passes over a period that has changed since its AsOf.
-func (r *Replica) Offload(ctx context.Context, from *samples.Contents, periods []*shardpb.ColdPeriod) error {
-	entry := r.machine.command(kindOffload, &shardpb.Offload{Periods: periods})
+func (r *Replica) Offload(ctx context.Context, from *samples.Contents, upload uint64, periods []*shardpb.ColdPeriod) error {
+	entry := r.machine.command(kindOffload, &shardpb.Offload{Periods: periods, Upload: upload})
 	if r.machine.db.Contents() != from { // The indexes may be those of another log.
 		return errReplaced
 	}
@@ -203,17 +206,24 @@ func (r *Replica) Offload(ctx context.Context, from *samples.Contents, periods [
 	return err
 }
 
-// SurveyObjects returns what the shard lists now. With fence, the replica must lead, and the shard will never list any other object that exists by now.
-func (r *Replica) SurveyObjects(ctx context.Context, fence bool) (_ *shardpb.Survey, err error) {
-	if _, err = r.ReadIndex(ctx); err == nil && fence && r.Cold() != nil {
+// SurveyObjects returns those that the shard lists now, and those that the replica has stubs of. If it leads, it can first move the fence.
+// That spares one upload, whose keys so far the caller adds.
+func (r *Replica) SurveyObjects(ctx context.Context, fence bool, spared uint64) (_ *shardpb.Survey, err error) {
+	s := &shardpb.Survey{Fenced: fence && r.Status().Leader}
+	if _, err = r.ReadIndex(ctx); err == nil && s.Fenced && r.Cold() != nil {
 		var result outcome
-		if result, err = r.propose(ctx, r.machine.command(kindOffload, &shardpb.Offload{Fence: true})); result.receipt.Moved {
+		if result, err = r.propose(ctx, r.machine.command(kindOffload, &shardpb.Offload{Fence: true, Upload: spared})); result.receipt.Moved {
 			err = errSplit
 		}
 	}
-	s := new(shardpb.Survey)
+	listed := map[string]bool{}
 	for _, o := range ObjectsOf(r.Cold().GetPeriods()...) {
-		s.Keys = append(s.Keys, o.Key)
+		s.Keys, listed[o.Key] = append(s.Keys, o.Key), true
+	}
+	for _, o := range r.Samples().Stubs() {
+		if !listed[o.Key] {
+			s.Keys = append(s.Keys, o.Key)
+		}
 	}
 	hashes := r.Status().Range // afterwards, since a child that has split off by then may list what its parent no longer does
 	s.FirstHash, s.LastHash = uint64(hashes.First), uint64(hashes.Last)
@@ -226,6 +236,9 @@ func (a *entryWriter) offload(body []byte) error {
 		return err
 	}
 	a.editCold(func(c *shardpb.Cold) {
+		if proposed.Upload != c.Spared || c.Spared == 0 {
+			c.Fence = max(c.Fence, c.SurveyedAt)
+		}
 		for _, p := range proposed.Periods {
 			if old := PeriodOf(c, p.Start); max(old.WrittenAt, old.ListedAt, c.Fence) <= p.AsOf {
 				p.WrittenAt, p.WrittenStamp, p.ListedAt, c.ListedAt = old.WrittenAt, old.WrittenStamp, a.index, a.index
@@ -233,7 +246,7 @@ func (a *entryWriter) offload(body []byte) error {
 			}
 		}
 		if proposed.Fence {
-			c.Fence = a.index
+			c.SurveyedAt, c.Spared = a.index, proposed.Upload
 		}
 	})
 	return nil

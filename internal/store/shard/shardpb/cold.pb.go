@@ -24,13 +24,15 @@ const (
 // Cold says which of a shard's days are in the bucket: see cold.go. Times are Unix milliseconds, and an index is that of a log entry.
 type Cold struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Before        int64                  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`                     // the days before this time may be in the bucket. It never moves back
-	MovedAt       uint64                 `protobuf:"varint,7,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`    // the index at which it last moved
-	Deleted       int64                  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`                   // the DB's bound, as of the last entry
-	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`                       // no period that was read at an earlier index is listed from now on
-	ListedAt      uint64                 `protobuf:"varint,4,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"` // the index at which any was last listed
-	PurgedAt      uint64                 `protobuf:"varint,5,opt,name=purged_at,json=purgedAt,proto3" json:"purged_at,omitempty"` // objects that were made before this index may have series that must go
-	Periods       []*ColdPeriod          `protobuf:"bytes,6,rep,name=periods,proto3" json:"periods,omitempty"`                    // by start
+	Before        int64                  `protobuf:"varint,1,opt,name=before,proto3" json:"before,omitempty"`                           // the days before this time may be in the bucket. It never moves back
+	MovedAt       uint64                 `protobuf:"varint,7,opt,name=moved_at,json=movedAt,proto3" json:"moved_at,omitempty"`          // the index at which it last moved
+	Deleted       int64                  `protobuf:"varint,2,opt,name=deleted,proto3" json:"deleted,omitempty"`                         // the DB's bound, as of the last entry
+	Fence         uint64                 `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"`                             // no period that was read at an earlier index is listed from now on
+	SurveyedAt    uint64                 `protobuf:"varint,8,opt,name=surveyed_at,json=surveyedAt,proto3" json:"surveyed_at,omitempty"` // the pruner's own fence. It holds for all uploads but one, whose keys the pruner was told
+	Spared        uint64                 `protobuf:"fixed64,9,opt,name=spared,proto3" json:"spared,omitempty"`                          // that one, or 0
+	ListedAt      uint64                 `protobuf:"varint,4,opt,name=listed_at,json=listedAt,proto3" json:"listed_at,omitempty"`       // the index at which any was last listed
+	PurgedAt      uint64                 `protobuf:"varint,5,opt,name=purged_at,json=purgedAt,proto3" json:"purged_at,omitempty"`       // objects that were made before this index may have series that must go
+	Periods       []*ColdPeriod          `protobuf:"bytes,6,rep,name=periods,proto3" json:"periods,omitempty"`                          // by start
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -89,6 +91,20 @@ func (x *Cold) GetDeleted() int64 {
 func (x *Cold) GetFence() uint64 {
 	if x != nil {
 		return x.Fence
+	}
+	return 0
+}
+
+func (x *Cold) GetSurveyedAt() uint64 {
+	if x != nil {
+		return x.SurveyedAt
+	}
+	return 0
+}
+
+func (x *Cold) GetSpared() uint64 {
+	if x != nil {
+		return x.Spared
 	}
 	return 0
 }
@@ -424,7 +440,8 @@ func (x *Object) GetSum() uint64 {
 type Offload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Periods       []*ColdPeriod          `protobuf:"bytes,1,rep,name=periods,proto3" json:"periods,omitempty"`
-	Fence         bool                   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"` // it also moves the fence to itself
+	Fence         bool                   `protobuf:"varint,2,opt,name=fence,proto3" json:"fence,omitempty"`    // it also moves Cold.surveyed_at to itself
+	Upload        uint64                 `protobuf:"fixed64,3,opt,name=upload,proto3" json:"upload,omitempty"` // a random name for the turn of uploads that it lists, or spares
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,12 +490,19 @@ func (x *Offload) GetFence() bool {
 	return false
 }
 
+func (x *Offload) GetUpload() uint64 {
+	if x != nil {
+		return x.Upload
+	}
+	return 0
+}
+
 // A BucketCall is what one store asks another about a shard's objects.
 type BucketCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Check         *ColdPeriod            `protobuf:"bytes,2,opt,name=check,proto3" json:"check,omitempty"`  // to be read back and compared. Without it, the call is for a Survey
-	Fence         bool                   `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"` // the survey first moves the fence
+	Fence         bool                   `protobuf:"varint,3,opt,name=fence,proto3" json:"fence,omitempty"` // a leader first moves the fence
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -534,12 +558,13 @@ func (x *BucketCall) GetFence() bool {
 	return false
 }
 
-// A Survey names all objects that the shard which has some hashes lists.
+// A Survey names all objects that the shard which has some hashes lists, and those that one replica has stubs of.
 type Survey struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	LastHash      uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	Keys          []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
+	Fenced        bool                   `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"` // the shard will never list any other object that existed at the time of the call
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -595,16 +620,26 @@ func (x *Survey) GetKeys() []string {
 	return nil
 }
 
+func (x *Survey) GetFenced() bool {
+	if x != nil {
+		return x.Fenced
+	}
+	return false
+}
+
 var File_internal_store_shard_shardpb_cold_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_cold_proto_rawDesc = "" +
 	"\n" +
-	"'internal/store/shard/shardpb/cold.proto\x12\ffanout.shard\"\xd7\x01\n" +
+	"'internal/store/shard/shardpb/cold.proto\x12\ffanout.shard\"\x90\x02\n" +
 	"\x04Cold\x12\x16\n" +
 	"\x06before\x18\x01 \x01(\x03R\x06before\x12\x19\n" +
 	"\bmoved_at\x18\a \x01(\x04R\amovedAt\x12\x18\n" +
 	"\adeleted\x18\x02 \x01(\x03R\adeleted\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1b\n" +
+	"\x05fence\x18\x03 \x01(\x04R\x05fence\x12\x1f\n" +
+	"\vsurveyed_at\x18\b \x01(\x04R\n" +
+	"surveyedAt\x12\x16\n" +
+	"\x06spared\x18\t \x01(\x06R\x06spared\x12\x1b\n" +
 	"\tlisted_at\x18\x04 \x01(\x04R\blistedAt\x12\x1b\n" +
 	"\tpurged_at\x18\x05 \x01(\x04R\bpurgedAt\x122\n" +
 	"\aperiods\x18\x06 \x03(\v2\x18.fanout.shard.ColdPeriodR\aperiods\"\x8c\x02\n" +
@@ -633,20 +668,22 @@ const file_internal_store_shard_shardpb_cold_proto_rawDesc = "" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x10\n" +
-	"\x03sum\x18\x03 \x01(\x06R\x03sum\"S\n" +
+	"\x03sum\x18\x03 \x01(\x06R\x03sum\"k\n" +
 	"\aOffload\x122\n" +
 	"\aperiods\x18\x01 \x03(\v2\x18.fanout.shard.ColdPeriodR\aperiods\x12\x14\n" +
-	"\x05fence\x18\x02 \x01(\bR\x05fence\"h\n" +
+	"\x05fence\x18\x02 \x01(\bR\x05fence\x12\x16\n" +
+	"\x06upload\x18\x03 \x01(\x06R\x06upload\"h\n" +
 	"\n" +
 	"BucketCall\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x05check\x18\x02 \x01(\v2\x18.fanout.shard.ColdPeriodR\x05check\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\bR\x05fence\"X\n" +
+	"\x05fence\x18\x03 \x01(\bR\x05fence\"p\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x12\n" +
-	"\x04keys\x18\x03 \x03(\tR\x04keysB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x16\n" +
+	"\x06fenced\x18\x04 \x01(\bR\x06fencedB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_cold_proto_rawDescOnce sync.Once
