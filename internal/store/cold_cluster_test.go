@@ -298,6 +298,7 @@ func (c *chilled) delete(pattern string) {
 
 // passDays has the stores be down for most of so many.
 func (c *chilled) passDays(n int) {
+	c.t.Log("days pass")
 	c.node(0).close()
 	for range 2 * n {
 		for _, s := range c.Stores {

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"compress/gzip"
+	"context"
 	"flag"
 	"fmt"
 	"maps"
@@ -16,11 +17,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
@@ -210,6 +214,7 @@ func TestStoresWithAFailingBucketKeepWhatTheModelHas(t *testing.T) {
 					}
 				}
 				c.setFaults(nil)
+				c.writeNow() // which the seal waits for after a restore
 				c.awaitCold()
 				c.forgetOtherClaims()
 				c.awaitPruned()
@@ -443,6 +448,84 @@ func TestAnObjectStaysWhileAnyReplicaHasItsStub(t *testing.T) {
 		c.setFaults(nil)
 		c.awaitCold()
 		c.awaitPruned()
+	})
+}
+
+// Each replica thins a standby's samples in its own time, and the objects must pass the check all the same.
+func TestAnHAPairsDaysAreThinnedOnTheirWayToTheBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.set("late-window", 2)
+		time.Sleep(5 * time.Second)
+		c.passDays(2)
+		const step, takeover = 30_000, 10 * 3_600_000
+		for from := daysAgo(1); from < daysAgo(0); from += coldDay / 8 {
+			var some []routedSample
+			for _, sender := range []string{"a", "b"} {
+				for instance := range 3 {
+					for at := from; at < from+coldDay/8 && (sender == "b" || at < daysAgo(1)+takeover || at > daysAgo(1)+takeover+coldDay/6); at += step {
+						some = append(some, routedSample{labels.FromStrings("__name__", "up", "__replica__", sender, "cluster", "one", "instance", fmt.Sprint(instance), "job", "api"), at})
+					}
+				}
+			}
+			reply := c.node(0).post(t.Context(), bodyOf(some), false)
+			require.Equal(t, http.StatusNoContent, reply.Code, reply.Body.String())
+		}
+		c.setTo("late-window", settings.MinLateWindow)
+		c.passDays(1)
+		answers := func() (all []string) {
+			for _, text := range []string{"count_over_time(up[1h])", "rate(up[5h])", "timestamp(up)"} {
+				answer, err := c.answer(text, 3)
+				require.NoError(t, err)
+				require.NotEmpty(t, answer)
+				all = append(all, answer)
+			}
+			return all
+		}
+		before := answers()
+		c.set(settings.LocalRetentionName, 1)
+		c.awaitCold()
+		require.Equal(t, before, answers())
+		require.Positive(t, c.requests("read"))
+		require.LessOrEqual(t, c.requests("put block"), len(c.Layout.Shards), "no check has failed")
+	})
+}
+
+func TestAShorterRetentionLeavesColdDays(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 30, daysAgo(8), daysAgo(0), 24), true)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		filter := func(keep time.Duration) {
+			change := retention.Change{Filters: []retention.Filter{{Selector: `{instance=~"[12]."}`, Keep: keep}}}
+			_, err := c.node(0).router.Admin().ChangeSettings(t.Context(), c.node(0).Watcher, admin.SettingsChange{Retentions: change})
+			require.NoError(t, err)
+			ctx, cancel := context.WithTimeout(t.Context(), 25*time.Second)
+			defer cancel()
+			c.node(0).router.Admin().KeepCutting(ctx, c.node(0).Watcher)
+		}
+		filter(4 * 24 * time.Hour)
+		cut := daysAgo(4)
+		c.passDays(1)
+		filter(4 * 24 * time.Hour)
+		for series := coldSeries(10); series < 30; series++ {
+			maps.DeleteFunc(c.model[series], func(t int64, _ float64) bool { return t < cut })
+		}
+		filter(0)
+		c.requireModel()
+
+		code, text := c.post([]coldSample{{10, cut - coldDay + 1, 1}}, true)
+		require.Equal(t, http.StatusBadRequest, code, text)
+		c.store([]coldSample{{1, cut - coldDay + 7, 1}}, true)
+		c.requireModel()
+		c.purge()
+		c.awaitCold()
+		old := slices.DeleteFunc(c.awaitPruned(), func(key string) bool {
+			return strings.Split(key, "/")[2] >= time.UnixMilli(cut).UTC().Format(time.DateOnly)
+		})
+		require.Len(t, c.labelsIn(old), 10)
+		c.requireModel()
 	})
 }
 
