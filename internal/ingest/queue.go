@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -72,7 +73,7 @@ func (l *shardQueue) run() {
 		receipt, err := l.send(deadline)
 		took = time.Since(began)
 		l.noteTime(cmp.Or(tried, l.leader), took, err)
-		if l.problem = err; err != nil {
+		if l.noteProblem(err); err != nil {
 			l.router.metrics.retries.Inc()
 			l.failures++
 			l.shortenBatch(0)
@@ -89,6 +90,13 @@ func (l *shardQueue) run() {
 		if !l.again {
 			l.acknowledge(receipt)
 		}
+	}
+}
+
+// noteProblem follows each attempt. If a backfill's was only cut short, the one before may have said why it takes so long, such as for a bucket.
+func (l *shardQueue) noteProblem(err error) {
+	if cutShort := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded); !cutShort || !l.backfill || l.problem == nil {
+		l.problem = err
 	}
 }
 

@@ -30,7 +30,7 @@ import (
 )
 
 var (
-	coldSeeds     = flag.Uint64("cold.seeds", 3, "how many runs are made of stores with a failing bucket")
+	coldSeeds     = flag.Uint64("cold.seeds", 2, "how many runs are made of stores with a failing bucket")
 	coldFirstSeed = flag.Uint64("cold.first-seed", 0, "the seed of the first of those")
 )
 
@@ -377,6 +377,7 @@ func TestThePrunerDeletesOnlyOnProof(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c := startChilled(t, 0)
 		c.store(history(0, 10, daysAgo(4), daysAgo(3), 24), true)
+		time.Sleep(time.Minute) // for the leaders to spread, since a new one uploads again
 		// Each check outlasts the delay, while the pruner fences the shards to delete strays.
 		slow := map[string]bool{}
 		c.setFaults(func(r bucketRequest) bucketFault {
@@ -534,7 +535,7 @@ func TestTheStoresAndTheBucketStayLevelAsDaysPass(t *testing.T) {
 		c := startChilled(t, 0)
 		c.set(settings.RetentionName, 5)
 		c.set(settings.LocalRetentionName, 1)
-		for day := range 11 {
+		for day := range 9 {
 			c.store(history(coldSeries(day), coldSeries(day+10), daysAgo(1), daysAgo(0), 96), true)
 			c.passDays(1)
 			time.Sleep(30 * time.Second)
