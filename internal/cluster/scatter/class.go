@@ -56,6 +56,7 @@ type Ticket struct {
 	Class    Class
 	Admitted int64 // when its query node let it go, in Unix nanoseconds
 	Cold     bool  // that node's cache was cold
+	Narrow   bool  // see narrow.go. A Scatterer sets it, from cluster version 4 on
 }
 
 // NextAdmitted returns the Admitted that follows last. It is now, to a few nanoseconds, but its remainder

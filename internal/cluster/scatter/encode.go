@@ -24,7 +24,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 	e.Bytes(job.Fragment)
 	e.Byte(byte(job.Ticket.Class))
 	e.Varint(job.Ticket.Admitted)
-	e.Bool(job.Ticket.Cold)
+	e.Byte(job.Ticket.flags())
 	e.Count(len(a.shards))
 	for _, t := range a.shards {
 		e.Int(t.ID)
@@ -50,7 +50,7 @@ func encodeRequest(job Job, a *attempt) (method string, request []byte) {
 func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 	d := wire.NewDecoder(b)
 	job := Job{Demand: feed.DecodeDemand(d), QuietSince: d.Varint(), GetReadIndexes: d.Bool(), Fragment: d.Bytes()}
-	job.Ticket = Ticket{decodeClass(d), d.Varint(), d.Bool()}
+	job.Ticket = decodeTicket(d)
 	routes := make([]route, d.CountUpTo(topology.MaxShards))
 	var seen topology.ShardSet
 	for i := range routes {
@@ -66,6 +66,23 @@ func decodeRequest(b []byte, peers *transport.Peers) (Job, []route, error) {
 		}
 	}
 	return job, routes, d.Finish()
+}
+
+const coldFlag, narrowFlag = 1 << 0, 1 << 1
+
+func (t Ticket) flags() (flags byte) {
+	if t.Cold {
+		flags |= coldFlag
+	}
+	if t.Narrow {
+		flags |= narrowFlag
+	}
+	return flags
+}
+
+func decodeTicket(d *wire.Decoder) Ticket {
+	class, admitted, flags := decodeClass(d), d.Varint(), d.Byte()
+	return Ticket{Class: class, Admitted: admitted, Cold: flags&coldFlag != 0, Narrow: flags&narrowFlag != 0}
 }
 
 func decodeClass(d *wire.Decoder) Class {

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 const narrowedStores = 48
@@ -80,5 +81,26 @@ func TestACrowdedWindowGetsTheCoresOfAllItsReplicas(t *testing.T) {
 		}
 		all.Wait()
 		require.Less(t, late.Load(), int64(jobs/200))
+	})
+}
+
+func TestStoresAreToldThatAJobIsNarrowFromVersion4On(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		var narrow atomic.Bool
+		c := start(t, narrowedStores, func(int) Scanner {
+			return func(ctx context.Context, job Job, shards []Shard, a *budget.Account) (Scan, error) {
+				narrow.Store(job.Ticket.Narrow)
+				assert.False(t, job.Ticket.Cold)
+				return working(ctx, job, shards, a)
+			}
+		})
+		c.root.peers.Version().Resume(version.V3, nil)
+		c.runOn(t, 0)
+		require.False(t, narrow.Load(), "0.3.0 would take the flag for a cold cache")
+		require.NoError(t, c.root.peers.Version().Raise(version.V4))
+		c.runOn(t, 0)
+		require.True(t, narrow.Load())
+		c.runOn(t, 0, 1, 2, 3, 4, 5, 6, 7, 8)
+		require.False(t, narrow.Load())
 	})
 }

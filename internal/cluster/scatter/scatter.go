@@ -33,6 +33,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
@@ -148,6 +149,7 @@ func (s *Scatterer) Run(ctx context.Context, job Job, view *feed.View, account *
 	g := s.newGather(ctx, job, routes, account)
 	s.skipped.Add(float64(all - len(routes)))
 	g.narrow = IsNarrow(len(routes), all)
+	g.job.Ticket.Narrow = g.narrow && s.peers.Version().Get() >= version.V4
 	g.result.Layout = cmp.Or(job.Layout, view.Layout)
 	if g.wantsMergers() {
 		g.appointMergers()

@@ -22,6 +22,9 @@ const (
 	// urgentMemory is how long after an urgent read the store expects another. Without any, there
 	// is nobody to give way to.
 	urgentMemory = time.Second
+	// Light work does not rest for narrowMemory after a narrow read of that class has come. Those wake only a few
+	// stores, so they do not crowd the machine, and a crowd that asks for one job has no others to turn to.
+	narrowMemory = 200 * time.Millisecond
 )
 
 // pacer returns the class whose rests c takes. The heavy ones rest together, or they would fill each other's rests.
@@ -39,6 +42,9 @@ func (w *worker[S]) pace(of scatter.Class, worked time.Duration) {
 	w.unlocked(func() { delay = w.config.Delay() })
 	w.noteDelay(delay)
 	if of < scatter.Light || w.config.Cores > 1 || time.Since(time.Unix(0, w.lastUrgent.Load())) >= urgentMemory {
+		return
+	}
+	if of == scatter.Light && time.Since(time.Unix(0, w.lastNarrow.Load())) < narrowMemory {
 		return
 	}
 	if rest := time.Duration(min(restGain*delay*delay/of.Share(), longestRest) * float64(worked)); rest >= sliceTime/2 {

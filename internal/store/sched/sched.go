@@ -94,6 +94,7 @@ type Queue[S Scan] struct {
 	inline      chan struct{} // has a token for each read that is being prepared where it arrived
 
 	lastUrgent atomic.Int64  // when a read last came that others should give way to, in Unix nanoseconds
+	lastNarrow atomic.Int64  // likewise for a light one that asks few stores: see pace.go
 	places     atomic.Int32  // see crowd.go; 0 unless the machine is crowded
 	unsampled  atomic.Int64  // nanoseconds; see noteInline
 	lastDelay  atomic.Uint64 // the bits of a float; see OnCore
@@ -189,6 +190,9 @@ func (q *Queue[S]) DoOrStop(ctx context.Context, stop context.CancelCauseFunc, t
 	q.load.priced.Add(int64(visitCost))
 	if ticket.Class <= scatter.Light {
 		q.lastUrgent.Store(time.Now().UnixNano())
+	}
+	if ticket.Class == scatter.Light && ticket.Narrow {
+		q.lastNarrow.Store(time.Now().UnixNano())
 	}
 	if !isBulk(ticket.Class) && !q.needsPlace(ticket.Class) && q.tryInline(t) {
 		return t.Outcome, t.err

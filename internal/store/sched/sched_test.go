@@ -26,6 +26,7 @@ type read struct {
 	class  scatter.Class
 	ticket int64 // if not the time at which it is sent
 	cold   bool
+	narrow bool
 	setup  time.Duration
 	cost   time.Duration
 	really time.Duration // what it takes, if not its cost
@@ -93,7 +94,7 @@ func (s store) send(r *read) *read {
 	go func() {
 		defer close(r.done)
 		began := time.Now()
-		r.ran, r.err = s.DoOrStop(ctx, stop, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano()), Cold: r.cold}, func() (Work[*read], error) {
+		r.ran, r.err = s.DoOrStop(ctx, stop, scatter.Ticket{Class: r.class, Admitted: cmp.Or(r.ticket, began.UnixNano()), Cold: r.cold, Narrow: r.narrow}, func() (Work[*read], error) {
 			if r.stuck {
 				<-ctx.Done()
 				return Work[*read]{}, ctx.Err()
@@ -358,6 +359,25 @@ func TestLightAndHeavyWorkRestApartAndByTheirShares(t *testing.T) {
 		require.Equal(t, ms, s.succeeded(s.send(&read{class: scatter.Light, cost: ms})), "a light read uses the worker meanwhile")
 		// The rest is for 3 ms of work, of which one is left over from the loop above.
 		require.InEpsilon(t, 12*ms, s.succeeded(s.send(&read{class: scatter.Heaviest, cost: ms})), 0.01, "another heavy class does not")
+	})
+}
+
+func TestOnlyLightWorkIsSparedItsRestsByNarrowReads(t *testing.T) {
+	onStore(t, 1, func(t *testing.T, s store) {
+		s.config.Cores = 1
+		s.config.Delay = func() float64 { return 1 }
+		took := func(class scatter.Class, narrow bool) float64 {
+			time.Sleep(narrowMemory)
+			s.succeeded(s.send(&read{class: scatter.Rule, cost: ms}))
+			began := time.Now()
+			for range 20 {
+				s.succeeded(s.send(&read{class: class, narrow: narrow, cost: 4 * ms, serial: true}))
+			}
+			return float64(time.Since(began)) / float64(80*ms)
+		}
+		require.Equal(t, 1.0, took(scatter.Light, true))
+		require.InEpsilon(t, 2, took(scatter.Light, false), 0.1)
+		require.InEpsilon(t, 1+restGain, took(scatter.Heavy, true), 0.1)
 	})
 }
 
