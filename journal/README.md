@@ -31,6 +31,8 @@ Add a line here for each new entry; a test checks that.
 | [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
 | [960](960-thin-the-standby-where-the-leader-is-on-time.md) | Thin an HA standby wherever the leader is on time |
 | [890](890-windows-at-full-size.md) | Windows at full size |
+| [920](920-why-day-fails-on-300-stores.md) | Why `day` fails on 300 stores of one machine |
+| [921](921-what-the-newest-steps-still-cost.md) | What the newest steps still cost |
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
 | [930](930-promise-absence-only-after-telling.md) | Promise to lack a series only after other shards have heard of its end |
