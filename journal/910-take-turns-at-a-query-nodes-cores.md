@@ -37,6 +37,9 @@ With all of it, `pause-query` had a slowest write of 647 ms on four cores, with 
 
 At first the lane of instant queries narrowed with the run queue too. On 60 stores that starved their query nodes, 40 to 56% of the rules were then refused, where they had been answered in 6 s. Now 3 of 1,400 failed.
 
+At full size, hosts once took 40 to 59% of all four query nodes that were left. Those went on handing off to whichever was least starved, and 10,758 of 51,713 such requests were taken back.
+Passing them on took 7% of the nodes' CPU. So a starved node is no longer chosen as a helper, and one whose queue of turns is 500 ms long declines at once. That has been run only in tests.
+
 ## Not built
 
 Leaving the balancer while starved. The other nodes would get its reads as well as its writes, and it would look well as soon as it had none.

@@ -84,6 +84,16 @@ func (c *coreTurns) wait(ctx context.Context, w *turnWaiter) error {
 	return nil // Its turn has just begun.
 }
 
+// longestWait returns how long the next request has waited for its turn.
+func (c *coreTurns) longestWait() time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.waiting) == 0 {
+		return 0
+	}
+	return time.Since(c.waiting[0].since)
+}
+
 func (c *coreTurns) leave() {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -101,19 +101,47 @@ func TestOnlyDecodingTakesATurn(t *testing.T) {
 	})
 }
 
+// queueTurns keeps a node's queue of turns so long, while Go's is empty.
+func (n *strainedNode) queueTurns(t *testing.T, length time.Duration) {
+	turns := n.router.turns
+	turns.mu.Lock()
+	defer turns.mu.Unlock()
+	turns.cores, turns.forReads = 1, 0
+	for range length / longestTurn {
+		go func() {
+			for t.Context().Err() == nil {
+				_, _ = turns.await(t.Context())
+			}
+		}()
+	}
+}
+
+func TestAStarvedNodeIsNoHelper(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := startPair(t, func(*Config) {})
+		p.helper.queueTurns(t, 600*time.Millisecond)
+		p.run(t, 3*time.Second, p.helper)
+		p.slow.queueTurns(t, 2*time.Second)
+		p.run(t, 10*time.Second, p.slow, p.helper)
+		require.Zero(t, p.slow.handedOff("answered")+p.slow.handedOff("taken_back"))
+	})
+}
+
+func TestAHelperThatHasRunOutOfCoresSaysSoAtOnce(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		p := startPair(t, func(*Config) {})
+		p.strain(t)
+		p.helper.queueTurns(t, 2*handOffPatience)
+		time.Sleep(2 * slowWrite)
+		require.Less(t, p.run(t, time.Second, p.slow), time.Second)
+		require.NotZero(t, p.slow.handedOff("taken_back"))
+	})
+}
+
 func TestANodeWhoseRequestsWaitForTurnsHandsThemOff(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		p := startPair(t, func(*Config) {})
-		p.slow.router.turns.cores, p.slow.router.turns.forReads = 1, 0
-		ctx, stop := context.WithCancel(t.Context())
-		defer stop()
-		for range 4 { // Its queue of turns is 200 ms long, and Go's is empty.
-			go func() {
-				for ctx.Err() == nil {
-					_, _ = p.slow.router.turns.await(ctx)
-				}
-			}()
-		}
+		p.slow.queueTurns(t, 200*time.Millisecond)
 		p.run(t, 10*time.Second, p.slow, p.helper)
 		require.Greater(t, p.slow.handedOff("answered"), 20)
 		require.Zero(t, p.helper.handedOff("answered"))

@@ -95,6 +95,9 @@ func (s strain) hasFarMoreRoomThan(other strain) bool {
 	return 2*s.coreWait+500*time.Microsecond < other.coreWait
 }
 
+// isStarved reports whether a node has no core to spare, however much worse off another is. A request would only wait there too, after a trip that costs both.
+func (s strain) isStarved() bool { return s.took > slowWrite && s.coreWait > longCoreWait }
+
 // isQuickerThan reports whether a request gains more on one node than the trip from another costs.
 func (s strain) isQuickerThan(other strain) bool {
 	return s.took+s.took/10+10*time.Millisecond < other.took
@@ -109,7 +112,7 @@ func (h *handoff) review(own strain) {
 	var helpers []string
 	change := -shareFall
 	for name, s := range h.askPeers(own) {
-		if s.took <= 0 || s.coreWait+s.coreWait/3 >= own.coreWait || own.isQuickerThan(s) {
+		if s.took <= 0 || s.isStarved() || s.coreWait+s.coreWait/3 >= own.coreWait || own.isQuickerThan(s) {
 			continue
 		}
 		helpers = append(helpers, name)
@@ -298,6 +301,9 @@ func (h *handoff) serveAs(ctx context.Context, d *wire.Decoder, sender tenant.Sc
 	p, err := choose(http.Header{"Content-Type": {contentType}, "Content-Encoding": {encoding}})
 	if err := errors.Join(d.Err(), h.checkFlags(flags), err); err != nil {
 		return nil, failure.New(failure.BadData, "a write that was handed off: %w", err)
+	}
+	if h.router.turns.longestWait() > slowWrite { // By the time that it had a turn, it might have been taken back, and be done twice.
+		return nil, failure.New(failure.Busy, "%s has no core to spare either", h.name)
 	}
 	ctx, cancel := context.WithTimeout(ctx, handOffPatience) // in case this node does not hear that the other has given up
 	defer cancel()
