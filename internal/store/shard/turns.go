@@ -202,6 +202,7 @@ func (m *Machine) tidyGroups() {
 		return
 	}
 	g.tidiedAt = m.seal.through
+	deleted := m.deletedBefore() // A raise of retention can bring back any later sample.
 	var changed []pairs.Group
 	for id, group := range g.byID {
 		before, wasHeard := len(group.Turns()), group.Senders() > 0
@@ -209,9 +210,9 @@ func (m *Machine) tidyGroups() {
 			group.heardAt = m.seal.through
 		}
 		group.Forget(m.seal.through)
-		group.Expire(m.expiry.deleted)
+		group.Expire(deleted)
 		g.weigh(group)
-		if group.Senders() == 0 && (group.heardAt < m.expiry.deleted || wasHeard && !m.db.HasCopies(id, nil)) {
+		if group.Senders() == 0 && (group.heardAt < deleted || wasHeard && !m.db.HasCopies(id, nil)) {
 			g.remove(id)
 		}
 		if g.byID[id] == nil || len(group.Turns()) != before {
