@@ -801,6 +801,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [RE22](bug-RE22-a-group-moves-to-a-bad-file.md) | Alerts resolve when their group moves to a bad file |
 | [RE24](bug-RE24-a-slow-series-of-one-sender.md) | A slow series that only one sender has was hidden, and its first samples still are |
 | [RG2](bug-RG2-a-deletion-gives-pairs-503.md) | Any deletion gave healthy HA pairs 503, and held the seal |
+| [RM1](bug-RM1-relabelled-series-merge-across-nodes.md) | Relabelling merges series that reach different query nodes |
 | [RR1](bug-RR1-a-nodes-own-rule-file-waits-for-ever.md) | A node's own rule file waited for ever (partly open) |
 | [RR2](bug-RR2-bad-releases-in-a-row.md) | A rule stopped or ran twice after bad releases in a row (partly open) |
 | [RU4](bug-RU4-a-moved-rule-gets-a-stale-marker.md) | A moved rule's series got a stale marker |

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // storingSink lists each sample by its series' key.
@@ -120,6 +121,13 @@ func TestRelabellingMergesNoSeriesThatAreSentAtOnce(t *testing.T) {
 			r = NewRelabeller(nil, r.dropLabels, 1<<20, r) // as after a change of the file
 		}
 	}
+}
+
+func TestKnownRelabellingMergesNoSeriesThatReachTwoNodes(t *testing.T) {
+	first, _ := sendThrough(t, relabellerOf(t, "", "pod"), 0, "a pod=1")
+	require.Len(t, first.stored, 1)
+	second, _ := sendThrough(t, relabellerOf(t, "", "pod"), 1, "a pod=2")
+	known.Bug(t, "RM1", func(t known.T) { require.Empty(t, second.stored) })
 }
 
 func TestClaimsStayWithinTheirMemory(t *testing.T) {
