@@ -37,6 +37,21 @@ The bold rows. What they cost:
 - A stub cannot be rewritten inside `Apply`. So cold days are deleted only whole, and what a shorter retention has cut cannot be backfilled.
 - A restored cluster never deletes in the folder of the one that it came from. That leaks, and cannot lose.
 
+## What was measured
+
+All on three cores of a shared machine, against SeaweedFS 4.18 on loopback, with 50 ms added to each request.
+
+| What | Result |
+| --- | --- |
+| The flagship over 29 cold days of `small` | 0.41 s, and then 0.05 to 0.07 s. Local: 0.05 to 0.06 s. The same bytes |
+| The same at a step that needs the samples | 1.8 s, and then 0.25 s. Local: 0.25 s |
+| 400 days of 200 series, a tenth replaced each day, under live writes, with six kills of stores | All were in the bucket after 99 s. Each store's shards went from about 280 MB to 17 MB. Five queries and a look-up gave the same bytes before, during and after. No write was retried, and the slowest took 102 ms |
+| The same after a split and a move, and after a restore into an empty bucket | The same bytes. The split and the move made 32 requests, and no upload. A second backup copied 1.2 of 289 MB |
+| A purge of one metric from those 400 days | 96 s |
+| With no bucket: `BenchmarkPanels/week/flagship`, ms of CPU | Before: 33.6, 35.7, 36.3, 36.4, 35.9, 36.1. After: 34.7, 36.8, 36.9, 35.2, 33.4, 34.2 |
+
+A cold month of `medium` was not timed, since it takes 18 GB. `BenchmarkApply` varied threefold on that machine, and showed no difference.
+
 ## What failed
 
 - The first version looked for work among blocks and marked periods. A day whose samples were all in the head when it went cold had neither, and was never uploaded. The leader now saves a checkpoint whenever the boundary moves.
@@ -44,6 +59,7 @@ The bold rows. What they cost:
 - The pruner first asked only what the shards list. In seed 21, a store read a stub whose object had gone: with a delay of 20 s, one hung request is enough to be that late with a swap. Now every replica must say which stubs it has.
 - The fence first ended every upload that was under way. Their objects then became strays, which called for the next fence. With a short delay that need never end. This was found by reading.
 - Repeats of a cold query took 0.40, 0.43, 0.38 and only then 0.08 s, since heavy jobs go to the zones in turn, and each replica has its own cache. A cold job now always asks the same replica of each shard.
+- A backfill behind a bucket that hangs got a 503 that said only `context canceled`, the error of its last attempt. The queue now keeps the one before.
 - The seeded test once found a damaged object listed. The upload and the read-back had each flipped the same bit. That was the test's fault, which now flips different ones.
 
 ## Wrong guesses
