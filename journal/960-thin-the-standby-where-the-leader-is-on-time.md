@@ -43,8 +43,12 @@ Four days of 40 counters, with 0.1% failing, as a ratio to one sender's disk (`T
 
 A table is small only while its samples keep one phase. One takeover made the cell file eight times as large, and that was so before thinning too.
 
+On a running cluster, a week of `small` from pairs went from 665 MB a replica to 412, against 352 from one sender: 1.17. The index stays twice as large.
+
 ## What failed, and wrong guesses
 
+- A copy that only stood by first had no table at all. A week with one takeover then read all its chunks, and took 4.3 times the twin's CPU in place of 2.3. It now has an empty list, which says that there is nothing to read: 2.1.
+- A term that was too short or too sparse for a table was first left out of the list. Beside an overlapping block, a stretch could then have missed its samples. Such a copy is now read from its chunks.
 - With the new rule, a standby that is quicker than its leader seemed to need no care. The model showed that it does at the edge of retention, where the leader's pace is not yet known.
 - One case is left there: a sample without a sender, within the leader's first two scrapes after the edge, and a failed scrape of the standby just after it. Such a read depends on expired samples, so it was never repeatable.
 - A deletion could take the leader's copy and keep the standby's, if a sample came in between. That now keeps both.

@@ -30,6 +30,7 @@ Add a line here for each new entry; a test checks that.
 | [882](882-let-a-read-say-what-is-settled.md) | Let a read say how far back a sample can change it |
 | [883](883-pulses-in-a-large-cluster.md) | How pulses could stop reaching every shard (not built) |
 | [960](960-thin-the-standby-where-the-leader-is-on-time.md) | Thin an HA standby wherever the leader is on time |
+| [961](961-put-standbys-last-in-a-block.md) | Put standbys' copies last in a block |
 | [890](890-windows-at-full-size.md) | Windows at full size |
 | [920](920-why-day-fails-on-300-stores.md) | Why `day` fails on 300 stores of one machine |
 | [921](921-what-the-newest-steps-still-cost.md) | What the newest steps still cost |

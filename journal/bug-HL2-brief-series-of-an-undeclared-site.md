@@ -7,4 +7,6 @@
 - **Remedy.** Name the sites' label in `--ha-site-labels`, or give each its own `cluster`. No world of sites then has a flaw.
 - **Failed attempt.** Every series shows at once: all 30 healthy pairs counted states twice. See [700](700-the-rule-for-ha-groups.md).
   [880](880-look-back-without-bound-for-a-slow-series.md) tried showing a series that no sender ahead has ever had. That mends all 30 worlds, and again spoils every healthy pair. An alert now names the label.
+- **With real senders.** [SN1](bug-SN1-a-lone-site-beside-a-large-pair.md)'s set-up is this case: 15 samples of a site without a twin were hidden. With `--ha-site-labels site`, none were.
+  To make `site` a default would give a pair whose targets have that label a leader for each value. Thinning keeps such samples, since the leader lacks their series.
 - **Test.** `TestKnownABriefSeriesOfAnUndeclaredSiteShows`.

@@ -77,17 +77,17 @@ func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 // A haCluster is real stores and query nodes, beside the model.
 type haCluster struct {
 	*storetest.Cluster
-	*haDrawing   // sent has what is still to be delivered
-	t            *testing.T
-	nodes        [2]*haNode
-	written      []haSample
-	deleted      []string        // values of id
-	panels       []query.Request // They are asked again and again, so caches have them.
-	lastWrite    time.Time
-	sealed       int64 // as reported
-	before       map[string]pairstest.History
-	mayBeThinned bool
-	replaced     int // see checkSenders
+	*haDrawing // sent has what is still to be delivered
+	t          *testing.T
+	nodes      [2]*haNode
+	written    []haSample
+	deleted    []string        // values of id
+	panels     []query.Request // They are asked again and again, so caches have them.
+	lastWrite  time.Time
+	sealed     int64 // as reported
+	before     map[string]pairstest.History
+	lateWindow time.Duration // the shortest that has been set, or 0
+	replaced   int           // see checkSenders
 }
 
 type haNode struct {
@@ -189,7 +189,7 @@ func (c *haCluster) seal() {
 	window := min(2*time.Hour, time.Since(time.UnixMilli(oldest-restOfTest)).Truncate(time.Second))
 	c.t.Log("seal", window)
 	c.change("late-window", window.String())
-	c.mayBeThinned = true
+	c.lateWindow = min(window, cmp.Or(c.lateWindow, window))
 	time.Sleep(12 * time.Second)
 }
 
@@ -300,7 +300,7 @@ func (c *haCluster) check() {
 	everything := query.Request{Text: `{id!=""}[2h]`, Start: c.end, End: c.end, Options: query.Options{Strong: true, NoStore: true}}
 	c.compare(merged, everything)
 	everything.Text = `{__replica__=~"a|c"}[2h]`
-	if c.mayBeThinned {
+	if c.lateWindow > 0 {
 		c.replaced = max(c.replaced, c.checkSenders(everything, series, copies))
 	} else {
 		c.compare(queryable(series, copies), everything)

@@ -32,7 +32,7 @@ func (c *haCluster) sealAll() {
 	c.t.Log("seal all")
 	c.change("late-window", "30s")
 	time.Sleep(7 * time.Minute) // The clock began at midnight, and the horizon then passes that.
-	c.mayBeThinned = true
+	c.lateWindow = 30 * time.Second
 }
 
 // thin has some stores take a checkpoint, which lets them thin.
@@ -76,6 +76,8 @@ func (c *haCluster) resend() {
 // checkSenders holds a selector of senders to what they have sent, or behind the seal to another sender's samples near those. It returns how many samples are replaced so.
 func (c *haCluster) checkSenders(r query.Request, series map[string]labels.Labels, copies map[string]pairstest.History) (replaced int) {
 	result, got, sent := c.ask(r), map[string]pairstest.History{}, map[seriesAt][]float64{}
+	// The reported seal is no bound: it trails the shards' own by seconds, which are many minutes while the late window shrinks.
+	horizon := time.Now().Add(-c.lateWindow - 5*time.Minute).UnixMilli()
 	shown := func(l labels.Labels) string { return labels.NewBuilder(l).Del("__replica__").Labels().String() }
 	for name, own := range copies {
 		for _, s := range own {
@@ -89,7 +91,7 @@ func (c *haCluster) checkSenders(r query.Request, series map[string]labels.Label
 	}
 	for at, v := range pointsOf(matrix) {
 		require.Contains(c.t, sent[seriesAt{shown(series[at.series]), at.t}], v, "%v was not sent", at)
-		require.True(c.t, at.t <= c.sealed || copies[at.series].Last(at.t).T == at.t, "%v is another sender's, and not sealed", at)
+		require.True(c.t, at.t <= horizon || copies[at.series].Last(at.t).T == at.t, "%v is another sender's, and not sealed", at)
 		got[at.series] = append(got[at.series], pairstest.Sample{T: at.t, V: v})
 	}
 	for name, own := range copies {
@@ -100,7 +102,7 @@ func (c *haCluster) checkSenders(r query.Request, series map[string]labels.Label
 		for _, s := range own.Between(r.End-120*minute+1, r.End) {
 			if near := 2*c.interval + 30*second; !got[name].Last(s.T).Equal(s) {
 				require.Greater(c.t, got[name].Last(s.T+near).T, s.T-near, "%s has nothing near %v", name, s)
-				require.LessOrEqual(c.t, s.T, c.sealed, "%s lacks %v", name, s)
+				require.LessOrEqual(c.t, s.T, horizon, "%s lacks %v", name, s)
 				replaced++
 			}
 		}

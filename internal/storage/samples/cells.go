@@ -151,7 +151,7 @@ func (r *Reader) addTables(file int, reach chunk.Reach) {
 		case e.last < from || to < first:
 		case e.reach < reach || first != e.first && !r.readsTerms:
 			r.untabled = append(r.untabled, untabledSeries{j, timeRange{origin + int64(first)*chunk.CellMillis, origin + (int64(e.last)+1)*chunk.CellMillis - 1}})
-		default:
+		case e.size > 0:
 			r.tables = append(r.tables, locatedTable{e, int32(j), int32(file), r.firstTables[j]})
 			r.firstTables[j] = int32(len(r.tables))
 			if int(e.start)*tableUnit != end {

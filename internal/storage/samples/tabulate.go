@@ -161,6 +161,7 @@ type cellWriter struct {
 	reader  Reader
 	encoder chunk.TableEncoder
 	table   []byte
+	samples int // that encode has read for it
 	list    tableList
 	// A copy's table also lists where it is even: see stretches.go.
 	sourceOf func(ID) string
@@ -224,9 +225,6 @@ func (w *cellWriter) encodeAll(id ID, life timeRange, e *cellEntry) (err error) 
 	}
 	e.first |= byTerms
 	e.reach, err = w.encodeTerms(id, source, terms)
-	if len(w.table) > math.MaxUint16*tableUnit-tableUnit {
-		e.reach, w.table = chunk.NoTable, w.table[:0]
-	}
 	return err
 }
 
@@ -234,7 +232,9 @@ func (w *cellWriter) encodeAll(id ID, life timeRange, e *cellEntry) (err error) 
 func (w *cellWriter) encode(id ID, source pairs.Source, mayCarry bool) (reach chunk.Reach, err error) {
 	isCopy := source.Sender != ""
 	w.evenness.Reset(math.MinInt64, math.MaxInt64)
+	w.samples = 0
 	err = w.reader.decodeInSlices(id, func(chunk.Chunk) {
+		w.samples += len(w.reader.T)
 		if w.encoder.Add(w.reader.T, w.reader.V); isCopy {
 			w.evenness.AddSamples(w.reader.T, w.reader.V)
 		}

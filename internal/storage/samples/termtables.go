@@ -3,7 +3,6 @@ package samples
 import (
 	"encoding/binary"
 	"math"
-	"slices"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -13,7 +12,7 @@ import (
 // takes several times as much. So a copy that leads for only a part of a cell file has a table for each of its terms as the leader, and
 // none for the rest. Only a reader of stretches can use those. A merged table is cut at each takeover too.
 
-// byTerms marks the cellEntry.first of a series whose data is a tableList that leaves out some of its samples.
+// byTerms marks the cellEntry.first of a series whose data is a tableList that leaves out the times in which it stood by. It may be empty.
 const byTerms = 1 << 15
 
 // A tableList has tables in time order, each after its size. Zeros may follow.
@@ -41,19 +40,15 @@ func (l tableList) appendTo(dst []chunk.Chunk) []chunk.Chunk {
 	return dst
 }
 
-// tabledTimes returns the parts of a copy's life that get tables. That is all of it if no other sender has the series, and none if the copy only stands by.
+// tabledTimes returns the parts of a copy's life that get tables. That is all of it if it leads at times, and no other sender has the series.
 func (m *tableMerger) tabledTimes(id ID, source pairs.Source, life timeRange) []timeRange {
-	turns := m.view.turns.Of(source.Group).During(life.from, life.to)
-	if len(turns) == 0 || !slices.ContainsFunc(turns, func(turn pairs.Turn) bool { return turn.Order[0] != source.Sender }) {
-		return []timeRange{life}
+	terms := m.view.turns.termsIn(life, source)
+	if len(terms) > 0 && terms[0] != life {
+		if ids, _ := m.copiesOf(id, source, m.view.turns.Of(source.Group).During(life.from, life.to)); len(ids) == 1 {
+			return append(terms[:0], life)
+		}
 	}
-	if !leadsIn(turns, source.Sender) {
-		return nil
-	}
-	if ids, _ := m.copiesOf(id, source, turns); len(ids) == 1 {
-		return []timeRange{life}
-	}
-	return m.view.turns.termsIn(life, source)
+	return terms
 }
 
 // termsIn returns the parts of some times that a copy needs tables for: those in which its sender leads, or may yet turn out to.
@@ -77,27 +72,23 @@ func (t *Turns) termsIn(times timeRange, source pairs.Source) (terms []timeRange
 	return terms
 }
 
-// encodeTerms sets w.table to a tableList of some parts of a copy, but for those that are too short or too sparse.
+// encodeTerms sets w.table to a tableList with all that a copy has in some times, which may be nothing. It returns NoTable if that cannot be.
 func (w *cellWriter) encodeTerms(id ID, source pairs.Source, terms []timeRange) (least chunk.Reach, err error) {
 	defer func() { w.reader.MinT, w.reader.MaxT = math.MinInt64, math.MaxInt64 }()
-	list, least := w.list[:0], chunk.Reach(math.MaxUint16)
+	w.list, least = w.list[:0], math.MaxUint16
 	for _, term := range terms {
-		if !worthTables(term.from, term.to) {
-			continue
-		}
 		w.reader.MinT, w.reader.MaxT = term.from, term.to
 		w.encoder.Expect(term.to)
-		reach, err := w.encode(id, source, len(list) == 0)
-		if err != nil {
+		reach, err := w.encode(id, source, len(w.list) == 0)
+		if err == nil && w.samples == 0 {
+			continue
+		}
+		if w.list, least = w.list.with(w.table), min(least, reach); least == chunk.NoTable || len(w.list) > (math.MaxUint16-1)*tableUnit || err != nil {
+			w.table = w.table[:0]
 			return chunk.NoTable, err
 		}
-		if reach != chunk.NoTable {
-			list, least = list.with(w.table), min(least, reach)
-		}
 	}
-	if w.list, w.table = list, append(w.table[:0], list...); len(list) == 0 {
-		return chunk.NoTable, nil
-	}
+	w.table = append(w.table[:0], w.list...)
 	return least, nil
 }
 

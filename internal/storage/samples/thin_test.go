@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
@@ -260,5 +261,28 @@ func TestAThinnedSenderReadsAsTheLeaderInItsHoles(t *testing.T) {
 			}
 			require.Equal(t, at(all), at(got[name]), fmt.Sprint(name, mint, maxt, round))
 		}
+	}
+}
+
+// A reader of stretches takes what it gets for all that the leader has. It needs nothing of the times in which a copy has stood by.
+func TestTheTablesOfACopyLeaveOutOnlyTheTimesInWhichItStoodBy(t *testing.T) {
+	t.Parallel()
+	const end, brief = firstDay + dayMillis, firstDay + 20*hourMillis
+	for _, term := range []int64{0, interval, 40 * interval, 2 * hourMillis} {
+		w := newPairWriter(t, 1, 0, senderA, senderB)
+		if term > 0 {
+			for i, from := range []int64{firstDay + hourMillis, firstDay + 5*hourMillis, brief, brief + term} {
+				w.turns = append(w.turns, pairs.Turn{From: from, Order: []pairs.Sender{w.senders[1-i%2], w.senders[i%2]}})
+			}
+		}
+		w.scrapeUntil(end, end)
+		w.save()
+		v, r := w.db.View(), Reader{readsTerms: true}
+		r.Reset(v, firstDay, end)
+		require.NoError(t, r.ReadCells(1, chunk.WholeCells))
+		has := slices.ContainsFunc(slices.Concat(r.Tables, r.Chunks), func(c chunk.Chunk) bool { return c.MinT <= brief+7_000 && brief+7_000 <= c.MaxT })
+		require.Equal(t, term > 0, has, "a term of %d ms", term)
+		require.Equal(t, term == interval, len(r.Chunks) > 0, "only one sample is too few for a table")
+		v.Close()
 	}
 }
