@@ -28,6 +28,8 @@ Stamps and floors gave way to one notion, the index of the last entry that ended
 The log has that index before any keeper hears of it, and again once all have. The first is what a restarted shard compares, which closes 1. The second lets a new leader promise without asking again.
 A note counts as an ending of the shard that takes it, which confirms it only after it has told its own keepers. That closes 2, and 4 with the parent as the child's first keeper. A restored shard 0 gathers the notes anew, which closes 3.
 
+Tests of the first way, of 1 and of the split in 4 failed before the change. That of 3 passed before it too, and we did not trace why.
+
 A query node asks again after a provisional answer, unless some shard has the kin. So series that exist never wait for this.
 
 ## What it costs
