@@ -15,7 +15,8 @@ Seventeen of CI's faults now run with windows, and two jobs that each get a seco
 | Thirteen, without the race detector | Eleven passed |
 | `killed-beside-silent`, among those | Six replies of 503, from [a real bug](930-promise-absence-only-after-telling.md#what-failed). It passed after the fix |
 | `full-disk`, among those | 141 reads timed out and a write took 5.5 s, all in the minute in which we started 300 stores on the same cores. It passed when run again without them |
-| With the race detector: `deletions`, `reshape`, `restart-in-outage`, `old-majority`, `empty-disk`, `killed-beside-silent`, `three-down` | All passed |
+| With the race detector: `deletions`, `reshape`, `restart-in-outage`, `old-majority`, `empty-disk`, `killed-beside-silent`, `three-down`, `kill-all`, `full-disk`, `rolling-restart`, `minority` | All passed |
+| `growth` and `deletions` again, on a later build | Both passed |
 
 We also upgraded 24 stores from the real 0.3.0 by zones, and ran `--finish` under the writes of `small`, once. None of 378 reads and 223 writes failed. Three writes took over a second, and we did not trace when.
 

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -20,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -108,10 +110,15 @@ func pod(name string, pod int) []byte {
 	return samples.AppendKey(nil, labels.FromStrings("__name__", name, "job", "api", "pod", fmt.Sprint(pod)))
 }
 
-// ask has the shard that owns a place say whether it has kin.
-func (c *placed) ask(place topology.Hash, t *placement.Table, hash topology.Hash) *write.LocateAnswer {
+// ask has the shard that owns a place say whether it has kin. Like a query node, it asks again if the lead has just moved.
+func (c *placed) ask(place topology.Hash, t *placement.Table, hash topology.Hash) (answer *write.LocateAnswer) {
 	row, _ := t.Row(apiKey)
-	answer, err := c.owner(place).Locate(c.t.Context(), &write.LocateQuestion{Epoch: t.Epoch, Keys: []*write.Sought{{Row: row.Proto(), Job: []byte("api"), Hashes: []uint64{uint64(hash)}}}})
+	var err error
+	c.until("a leader answers", func() bool {
+		answer, err = c.owner(place).Locate(c.t.Context(), &write.LocateQuestion{Epoch: t.Epoch, Keys: []*write.Sought{{Row: row.Proto(), Job: []byte("api"), Hashes: []uint64{uint64(hash)}}}})
+		_, moved := errors.AsType[*replica.NotLeaderError](err)
+		return !moved
+	})
 	require.NoError(c.t, err)
 	require.Nil(c.t, answer.Fence)
 	return answer
@@ -123,8 +130,11 @@ func (c *placed) locate(key []byte) (send func(records ...write.Record) []write.
 	row, _ := t.Row(apiKey)
 	place := row.Newest().Place(hash)
 	for _, w := range row.Windows[:row.Generations()-1] {
-		answer := c.ask(w.Place(hash), t, hash)
-		require.False(c.t, answer.Provisional)
+		var answer *write.LocateAnswer
+		c.until("the shard promises", func() bool {
+			answer = c.ask(w.Place(hash), t, hash)
+			return !answer.Provisional
+		})
 		if answer.Present[0] {
 			place = w.Place(hash)
 		}
