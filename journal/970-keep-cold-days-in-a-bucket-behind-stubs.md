@@ -45,7 +45,7 @@ All on three cores of a shared machine, against SeaweedFS 4.18 on loopback, with
 | --- | --- |
 | The flagship over 29 cold days of `small` | 0.41 s, and then 0.05 to 0.07 s. Local: 0.05 to 0.06 s. The same bytes |
 | The same at a step that needs the samples | 1.8 s, and then 0.25 s. Local: 0.25 s |
-| 400 days of 200 series, a tenth replaced each day, under live writes, with six kills of stores | All were in the bucket after 99 s. Each store's shards went from about 280 MB to 17 MB. Five queries and a look-up gave the same bytes before, during and after. No write was retried, and the slowest took 102 ms |
+| 400 days of 200 series, a tenth replaced each day, under live writes, with six kills of stores | All were in the bucket after 99 s. Each store went from 300 MB to 82 MB, of which 65 MB are its log. Five queries and a look-up gave the same bytes before, during and after. No write was retried, and the slowest took 102 ms |
 | The same after a split and a move, and after a restore into an empty bucket | The same bytes. The split and the move made 32 requests, and no upload. A second backup copied 1.2 of 289 MB |
 | A purge of one metric from those 400 days | 96 s |
 | With no bucket: `BenchmarkPanels/week/flagship`, ms of CPU | Before: 33.6, 35.7, 36.3, 36.4, 35.9, 36.1. After: 34.7, 36.8, 36.9, 35.2, 33.4, 34.2 |
