@@ -15,6 +15,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
+	"github.com/fanoutdb/fanout/internal/base/timerslack"
 )
 
 // A command adds its flags to cmd, and returns what to run once they are parsed.
@@ -49,6 +50,12 @@ var commands = []struct {
 	{"restore", "Make a cluster's folder, or one store's, from a backup.", restoreCommand},
 	{"import", "Copy history in: from the blocks of Prometheus, Thanos, Cortex or Mimir, or from a server by remote read.", importCommand},
 	{"export", "Copy history out, as blocks that Prometheus opens.", exportCommand},
+}
+
+func init() {
+	if len(os.Args) > 1 && (os.Args[1] == "store" || os.Args[1] == "query") {
+		timerslack.Raise()
+	}
 }
 
 func main() {

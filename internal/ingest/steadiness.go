@@ -8,9 +8,9 @@ import (
 const (
 	// bulkSamples is the size from which a request is a sender's batch. A smaller one is never held to save work.
 	bulkSamples = 500
-	// The rate of requests is measured for watchFor. It must be two a round, or holding them would save no batch.
+	// The rate of requests is measured for watchFor. It must be three in two rounds, from which holding them saves a third of the batches.
 	watchFor      = 10 * time.Second
-	leastRequests = 2 * int(watchFor/round)
+	leastRequests = int(3 * watchFor / (2 * round))
 	// mostCredit is the longest lull that a steady rate may have.
 	mostCredit = 2 * time.Second
 )

@@ -243,8 +243,8 @@ func TestImpossibleClocksAndClaimsAreRefused(t *testing.T) {
 
 func TestAStoresUptimeRunsThroughASuspend(t *testing.T) {
 	n := &Node{started: monotonic.Now()}
-	monotonic.Follow(func() time.Duration { return time.Hour })
-	defer monotonic.Follow(func() time.Duration { return 0 })
+	monotonic.Follow(func(time.Time) time.Duration { return time.Hour })
+	defer monotonic.Follow(func(time.Time) time.Duration { return 0 })
 	require.GreaterOrEqual(t, n.uptime(), time.Hour)
 }
 

@@ -333,7 +333,7 @@ func (g *Group) publish() {
 		s.Problem = problem
 	}
 	if *g.status.Load() != s {
-		g.status.Store(&s)
+		g.status.Store(new(s))
 	}
 	g.logState(s.Serving, s.Problem)
 	g.answerAskers()

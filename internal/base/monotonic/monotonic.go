@@ -13,22 +13,23 @@ import (
 
 type source struct {
 	began  time.Time
-	missed func() time.Duration
+	missed func(now time.Time) time.Duration
 }
 
 var followed atomic.Pointer[source]
 
-// Follow says how to learn the time that Go's clock has missed. Until it is called, that is none.
-func Follow(missed func() time.Duration) { followed.Store(&source{time.Now(), missed}) }
+// Follow says how to learn the time that Go's clock has missed by one of its readings. Until it is called, that is none.
+func Follow(missed func(now time.Time) time.Duration) { followed.Store(&source{time.Now(), missed}) }
 
 // Now is time.Now until the first suspend. From then on, compare it only with its own results.
 func Now() time.Time {
+	now := time.Now()
 	if s := followed.Load(); s != nil {
-		if missed := s.missed(); missed > 0 {
-			return s.began.Add(time.Since(s.began) + missed)
+		if missed := s.missed(now); missed > 0 {
+			return s.began.Add(now.Sub(s.began) + missed)
 		}
 	}
-	return time.Now()
+	return now
 }
 
 // Since returns the time that has passed since a result of Now.
@@ -39,11 +40,10 @@ const leastMissed = 50 * time.Millisecond
 
 // Kernel returns an argument for Follow that asks the kernel. It asks only when the wall clock
 // has parted from Go's, as it does in a suspend.
-func Kernel() func() time.Duration {
+func Kernel() func(now time.Time) time.Duration {
 	began, booted := time.Now(), sinceBoot()
 	var parted, missed atomic.Int64
-	return func() time.Duration {
-		now := time.Now()
+	return func(now time.Time) time.Duration {
 		if apart := now.Round(0).Sub(began.Round(0)) - now.Sub(began); (apart - time.Duration(parted.Load())).Abs() > leastMissed {
 			if found := sinceBoot() - booted - time.Since(began); found > time.Duration(missed.Load())+leastMissed {
 				missed.Store(int64(found))

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/shm"
+	"github.com/fanoutdb/fanout/internal/base/timerslack"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
@@ -108,6 +109,7 @@ func (f *Folder) describe(cfg Config, n topology.Node, listen string) Node {
 		argv = append(argv, "--cpus", strconv.Itoa(storeCPUs(cores, stores)))
 		m = storeManners(cores, stores)
 	}
+	m.timerSlack = max(m.timerSlack, timerslack.Usual) // or the node would start twice to get it
 	return Node{
 		Name: n.Name, Role: n.Role, Zone: n.Zone, HTTP: n.HTTP, RPC: n.RPC,
 		Data: f.Data(n.Name), Log: filepath.Join(f.Path, logFolder, n.Name+".log"),

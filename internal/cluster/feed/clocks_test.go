@@ -33,7 +33,7 @@ func TestAStoreThatIsOutOfReachReportsNoGap(t *testing.T) {
 func TestNoLeaseOutlastsASuspend(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var missed atomic.Int64
-		monotonic.Follow(func() time.Duration { return time.Duration(missed.Load()) })
+		monotonic.Follow(func(time.Time) time.Duration { return time.Duration(missed.Load()) })
 		defer missed.Store(0)
 		w, _ := watch(t, time.Now, Progress{Serving: true, SafeTime: time.Now().UnixMilli()})
 		require.True(t, w.View().Shards[0][0].Fit)
