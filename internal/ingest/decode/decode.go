@@ -79,12 +79,12 @@ func (d *Decoder) Fill(read func() error) error {
 // Sink returns where the decoder's samples go.
 func (d *Decoder) Sink() Sink { return d.out }
 
-// Owner returns Source.Owner.
-func (d *Decoder) Owner() string { return d.series.Owner }
+// Last returns the series of the last sample. It is valid until the next.
+func (d *Decoder) Last() *Series { return &d.series }
 
 // A Sample is one that has been translated from another protocol.
 type Sample struct {
-	Labels    labels.Labels
+	Labels    []labels.Label // in any order
 	T         int64
 	F         float64
 	H         *histogram.Histogram // nil for a float
@@ -95,7 +95,9 @@ type Sample struct {
 // Add takes such a sample. It passes the same checks as one of remote write.
 func (d *Decoder) Add(s *Sample) error {
 	d.series.reset()
-	s.Labels.Range(func(l labels.Label) { d.series.Add(l.Name, l.Value) })
+	for _, l := range s.Labels {
+		d.series.Add(l.Name, l.Value)
+	}
 	if err := d.addSample(s); err != nil {
 		return err
 	}

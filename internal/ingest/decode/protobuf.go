@@ -31,6 +31,12 @@ const (
 
 func (f *Fields) more() bool { return f.at < len(f.Message) }
 
+// Offset returns where the next field begins.
+func (f *Fields) Offset() int { return f.at }
+
+// Ended reports whether the last field has been read.
+func (f *Fields) Ended() bool { return !f.more() }
+
 // Next reads one field. It returns false at the end of the message, or where it is broken.
 func (f *Fields) Next() bool {
 	if !f.more() {

@@ -1,6 +1,7 @@
 // Package otlp turns OTLP's metrics into the series that Prometheus would make of them.
 //
-// Prometheus's translator names them. The samples depend only on the request and the Options, so a resend has the
+// Prometheus's translator names them, or for the usual metrics a quicker reader that a test holds to it.
+// The samples depend only on the request and the Options, so a resend has the
 // same ones. A point that could never be a sample is refused by itself, before the translator takes memory for it.
 package otlp
 
@@ -28,10 +29,12 @@ type Options struct {
 
 // A Receiver is what all OTLP requests of a node share.
 type Receiver struct {
-	naming   config.OTLPConfig
-	settings translator.Settings
-	senders  *senderWatch
-	asMimir  *Receiver
+	naming      config.OTLPConfig
+	settings    translator.Settings
+	labelNamer  otlptranslator.LabelNamer // as the translator makes them of the settings
+	metricNamer otlptranslator.MetricNamer
+	senders     *senderWatch
+	asMimir     *Receiver
 	// Translation is equal on nodes that make the same samples of a request.
 	Translation string
 }
@@ -51,7 +54,7 @@ func New(o Options, logger *slog.Logger, registerer prometheus.Registerer) *Rece
 func (o *Receiver) AsMimir() *Receiver { return o.asMimir }
 
 func newReceiver(c config.OTLPConfig, lookback time.Duration, senders *senderWatch) *Receiver {
-	return &Receiver{naming: c, senders: senders, Translation: fmt.Sprintf("%#v %s", c, lookback), settings: translator.Settings{
+	o := &Receiver{naming: c, senders: senders, Translation: fmt.Sprintf("%#v %s", c, lookback), settings: translator.Settings{
 		AddMetricSuffixes:                    c.TranslationStrategy.ShouldAddSuffixes(),
 		AllowUTF8:                            !c.TranslationStrategy.ShouldEscape(),
 		PromoteResourceAttributes:            translator.NewPromoteResourceAttributes(c),
@@ -62,14 +65,26 @@ func newReceiver(c config.OTLPConfig, lookback time.Duration, senders *senderWat
 		LabelNamePreserveMultipleUnderscores: c.LabelNamePreserveMultipleUnderscores,
 		LookbackDelta:                        cmp.Or(lookback, 5*time.Minute),
 	}}
+	o.metricNamer = otlptranslator.MetricNamer{WithMetricSuffixes: o.settings.AddMetricSuffixes, UTF8Allowed: o.settings.AllowUTF8}
+	o.labelNamer = otlptranslator.LabelNamer{
+		UTF8Allowed: o.settings.AllowUTF8, PreserveMultipleUnderscores: c.LabelNamePreserveMultipleUnderscores,
+		//lint:ignore SA1019 Prometheus still sets it by default.
+		UnderscoreLabelSanitization: c.LabelNameUnderscoreSanitization,
+	}
+	return o
 }
+
+// identifying are the resource attributes of which job and instance are made.
+var identifying = [...]string{"service.namespace", "service.name", "service.instance.id"}
 
 // labelsEverySeries reports whether a resource attribute goes into all of the resource's series, and not only into target_info.
 func (o *Receiver) labelsEverySeries(key string) bool {
-	switch {
-	case key == "service.namespace" || key == "service.name" || key == "service.instance.id":
-		return true
-	case o.naming.PromoteAllResourceAttributes:
+	return slices.Contains(identifying[:], key) || o.promotes(key)
+}
+
+// promotes reports whether it does so as a label of its own.
+func (o *Receiver) promotes(key string) bool {
+	if o.naming.PromoteAllResourceAttributes {
 		return !slices.Contains(o.naming.IgnoreResourceAttributes, key)
 	}
 	return slices.Contains(o.naming.PromoteResourceAttributes, key)

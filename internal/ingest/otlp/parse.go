@@ -53,11 +53,7 @@ func (o *Receiver) Protocol(header http.Header) (decode.Protocol, error) {
 		if err != nil {
 			return blameCompression(err)
 		}
-		request, err := parse(message, media == decode.MediaType, held)
-		if err != nil {
-			return err
-		}
-		return o.translate(begin(), request.Metrics(), held)
+		return o.readMessage(message, media == decode.MediaType, held, begin)
 	}
 	return decode.Protocol{Read: read, Translation: o.Translation, Acknowledge: func(w http.ResponseWriter, _ int) {
 		// The reply is an empty message. OTLP allows no success but 200, so an HA standby gets that too.
@@ -65,6 +61,20 @@ func (o *Receiver) Protocol(header http.Header) (decode.Protocol, error) {
 			_, _ = io.WriteString(w, "{}")
 		}
 	}}, nil
+}
+
+func (o *Receiver) readMessage(message []byte, protobuf bool, account *budget.Account, begin func() *decode.Decoder) (err error) {
+	var usual []usualMetrics
+	if protobuf {
+		if message, usual, err = o.sift(message, account); err != nil {
+			return err
+		}
+	}
+	request, err := parse(message, protobuf, account)
+	if err != nil {
+		return err
+	}
+	return o.translate(begin(), request.Metrics(), account, usual...)
 }
 
 // blameCompression words the error of a body that has arrived, and will never be good.

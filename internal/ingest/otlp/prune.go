@@ -6,7 +6,6 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/prometheus/otlptranslator"
 	"github.com/prometheus/prometheus/model/histogram"
 	translator "github.com/prometheus/prometheus/storage/remote/otlptranslator/prometheusremotewrite"
 	"go.opentelemetry.io/collector/pdata/pcommon"
@@ -34,8 +33,8 @@ func (p *pruner) refuse(what, name, flaw string) {
 	p.out.Invalid(func() string { return fmt.Sprintf("%s %.100q: %s", what, name, flaw) })
 }
 
-func (p *pruner) prune(all pmetric.Metrics) {
-	for _, r := range all.ResourceMetrics().All() {
+func (p *pruner) prune(all pmetric.Metrics, usual []usualMetrics) {
+	for place, r := range all.ResourceMetrics().All() {
 		attributes := r.Resource().Attributes()
 		flaw := p.admit(attributes)
 		whole := flaw == ""
@@ -47,7 +46,7 @@ func (p *pruner) prune(all pmetric.Metrics) {
 				attributes.Clear()
 			}
 		}
-		p.times = nil
+		p.times = nextOf(&usual, place).times
 		for _, scope := range r.ScopeMetrics().All() {
 			flaw := cmp.Or(flaw, p.admitScope(scope))
 			scope.Metrics().RemoveIf(func(m pmetric.Metric) bool { return p.pruneMetric(m, flaw) })
@@ -77,7 +76,7 @@ func (p *pruner) admitScope(metrics pmetric.ScopeMetrics) (flaw string) {
 // pruneMetric reports whether all of m is refused, as it is if its resource has a flaw.
 func (p *pruner) pruneMetric(m pmetric.Metric, flaw string) bool {
 	flaw = cmp.Or(flaw, p.admitName(m))
-	cumulative := func(t pmetric.AggregationTemporality) {
+	requireCumulative := func(t pmetric.AggregationTemporality) {
 		if t != pmetric.AggregationTemporalityCumulative {
 			flaw = cmp.Or(flaw, "its temporality is not cumulative")
 		}
@@ -86,13 +85,13 @@ func (p *pruner) pruneMetric(m pmetric.Metric, flaw string) bool {
 	case pmetric.MetricTypeGauge:
 		prunePoints(p, m, flaw, m.Gauge().DataPoints().RemoveIf)
 	case pmetric.MetricTypeSum:
-		cumulative(m.Sum().AggregationTemporality())
+		requireCumulative(m.Sum().AggregationTemporality())
 		prunePoints(p, m, flaw, m.Sum().DataPoints().RemoveIf)
 	case pmetric.MetricTypeHistogram:
-		cumulative(m.Histogram().AggregationTemporality())
+		requireCumulative(m.Histogram().AggregationTemporality())
 		prunePoints(p, m, flaw, m.Histogram().DataPoints().RemoveIf)
 	case pmetric.MetricTypeExponentialHistogram:
-		cumulative(m.ExponentialHistogram().AggregationTemporality())
+		requireCumulative(m.ExponentialHistogram().AggregationTemporality())
 		prunePoints(p, m, flaw, m.ExponentialHistogram().DataPoints().RemoveIf)
 	case pmetric.MetricTypeSummary:
 		prunePoints(p, m, flaw, m.Summary().DataPoints().RemoveIf)
@@ -110,8 +109,7 @@ func (p *pruner) admitName(m pmetric.Metric) (flaw string) {
 		return decode.TooLarge
 	}
 	if !strings.ContainsFunc(m.Name(), isAlphanumeric) { // The namer takes any other.
-		namer := otlptranslator.MetricNamer{WithMetricSuffixes: p.settings.AddMetricSuffixes, UTF8Allowed: p.settings.AllowUTF8}
-		if _, err := namer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
+		if _, err := p.metricNamer.Build(translator.TranslatorMetricFromOtelMetric(m)); err != nil {
 			return "its name has no letter or digit"
 		}
 	}
@@ -133,9 +131,7 @@ func prunePoints[P dataPoint](p *pruner, m pmetric.Metric, metricFlaw string, re
 			p.refuse("a point of metric", m.Name(), flaw)
 			return true
 		}
-		if at := int64(point.Timestamp()) / 1e6; len(p.times) == 0 || at != p.times[len(p.times)-1] {
-			p.times = append(p.times, at)
-		}
+		p.times = withTime(p.times, millis(uint64(point.Timestamp())))
 		return false
 	})
 }
@@ -152,15 +148,10 @@ func (p *pruner) admitPoint(point dataPoint) (flaw string) {
 
 // admit returns why attributes could not be the labels of a series, or counts them.
 func (p *pruner) admit(attributes pcommon.Map) (flaw string) {
-	namer := otlptranslator.LabelNamer{
-		UTF8Allowed: p.settings.AllowUTF8, PreserveMultipleUnderscores: p.settings.LabelNamePreserveMultipleUnderscores,
-		//lint:ignore SA1019 Prometheus still sets it by default.
-		UnderscoreLabelSanitization: p.settings.LabelNameUnderscoreSanitization,
-	}
 	plain, other := 0, 0
 	for key, value := range attributes.All() {
 		if !strings.ContainsFunc(key, isAlphanumeric) { // The namer takes any other.
-			if _, err := namer.Build(key); err != nil {
+			if _, err := p.labelNamer.Build(key); err != nil {
 				return "an attribute's name has no letter or digit"
 			}
 		}

@@ -8,7 +8,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"github.com/prometheus/prometheus/model/labels"
 	"go.opentelemetry.io/collector/pdata/pcommon"
 	"golang.org/x/time/rate"
 
@@ -47,16 +46,19 @@ func newSenderWatch(logger *slog.Logger, registerer prometheus.Registerer) *send
 	})}
 }
 
-// note takes in one sample of a tenant.
-func (w *senderWatch) note(owner string, series labels.Labels, sender uint64, at int64) {
-	hash := series.Hash() + uint64(decode.OwnerHash.With(owner))
+// note takes in one sample.
+func (w *senderWatch) note(series *decode.Series, sender uint64, at int64) {
+	hash := uint64(series.Hash + decode.OwnerHash.With(series.Owner))
+	if series.From != nil { // The hash leaves out the replica label.
+		hash += xxhash.Sum64String(series.From.ID)
+	}
 	if !w.slots[hash%watchedSeries].cameBack(hash, sender, at) {
 		return
 	}
 	w.noticed.Inc()
 	w.throttle.Do(func() {
 		w.logger.Warn("two senders seem to write the same series by OTLP, so its rates and counts are wrong: give each its own service.instance.id, "+
-			"or name an attribute that tells them apart in --otlp.promote-resource-attributes", "series", decode.Quote(series))
+			"or name an attribute that tells them apart in --otlp.promote-resource-attributes", "series", series.String())
 	})
 }
 

@@ -26,6 +26,13 @@ type target struct {
 	times    []int64
 }
 
+func withTime(times []int64, at int64) []int64 {
+	if len(times) > 0 && times[len(times)-1] == at {
+		return times
+	}
+	return append(times, at)
+}
+
 // sampleTimes yields the times of target_info. They depend only on the request, so a resend has the same.
 func (a targetAppender) sampleTimes(yield func(int64) bool) {
 	slices.Sort(a.times)

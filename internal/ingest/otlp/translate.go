@@ -17,16 +17,16 @@ import (
 )
 
 // translate adds a request's samples to d. A metric that Prometheus does not take, such as one with deltas, is refused by itself.
-func (o *Receiver) translate(d *decode.Decoder, metrics pmetric.Metrics, account *budget.Account) error {
+func (o *Receiver) translate(d *decode.Decoder, metrics pmetric.Metrics, account *budget.Account, usual ...usualMetrics) error {
 	p := pruner{Receiver: o, out: d.Sink()}
-	p.prune(metrics)
+	p.prune(metrics, usual)
 	if err := decode.AwaitMemory(account, p.retained); err != nil {
 		return err
 	}
-	return d.Fill(func() error { return o.convert(d, metrics, p.targets) })
+	return d.Fill(func() error { return o.convert(d, metrics, usual, p.targets) })
 }
 
-func (o *Receiver) convert(d *decode.Decoder, metrics pmetric.Metrics, targets []target) error {
+func (o *Receiver) convert(d *decode.Decoder, metrics pmetric.Metrics, usual []usualMetrics, targets []target) error {
 	ctx, stop := context.WithCancelCause(context.Background())
 	defer stop(nil)
 	note := func(err error) {
@@ -39,12 +39,20 @@ func (o *Receiver) convert(d *decode.Decoder, metrics pmetric.Metrics, targets [
 
 	// The translator is lent one resource at a time, so that each sample's sender is known.
 	converter, alone := translator.NewPrometheusConverter(out), pmetric.NewMetrics()
-	lent := alone.ResourceMetrics().AppendEmpty()
-	for _, r := range metrics.ResourceMetrics().All() {
+	lent, quick := alone.ResourceMetrics().AppendEmpty(), newReader(o)
+	for place, r := range metrics.ResourceMetrics().All() {
 		if ctx.Err() != nil {
 			break
 		}
 		out.resource = hashAttributes(r.Resource().Attributes())
+		if own := nextOf(&usual, place); own.metrics != nil {
+			quick.beginResource(own.resource)
+			for _, metric := range own.metrics {
+				if err := quick.addMetric(metric, out); err != nil {
+					return err
+				}
+			}
+		}
 		r.MoveTo(lent)
 		_, err := converter.FromMetrics(ctx, alone, withoutTargets)
 		lent.MoveTo(r)
@@ -81,6 +89,8 @@ type translated struct {
 	stop                        context.CancelCauseFunc
 	spelledBytes                uint64 // of the labels so far, also of series that were refused and so hold no memory
 
+	labels []labels.Label // of the last sample
+
 	watch    *senderWatch // may be nil
 	resource uint64       // the hash of the current one's attributes
 }
@@ -91,19 +101,27 @@ func (t *translated) Append(_ storage.SeriesRef, ls labels.Labels, start, at int
 		return 0, decode.ErrTooLarge
 	}
 	t.decoder.Sink().Account().Litter(labelCopies * int64(ls.ByteSize()))
-	if t.watch != nil {
-		sender := t.resource
-		if o.Metadata.Type != model.MetricTypeGauge { // A gauge's start may change with each point.
-			sender += uint64(start)
-		}
-		t.watch.note(t.decoder.Owner(), ls, sender, at)
-	}
-	err := t.decoder.Add(&decode.Sample{
-		Labels: ls, T: at, F: v, H: h, Exemplars: o.Exemplars,
+	t.labels = t.labels[:0]
+	ls.Range(func(l labels.Label) { t.labels = append(t.labels, l) })
+	err := t.add(&decode.Sample{
+		Labels: t.labels, T: at, F: v, H: h, Exemplars: o.Exemplars,
 		Metadata: metadata.Entry{Name: o.MetricFamilyName, Type: string(o.Metadata.Type), Help: o.Metadata.Help, Unit: o.Metadata.Unit},
-	})
+	}, start)
 	if err != nil {
 		t.stop(err)
 	}
 	return 0, err
+}
+
+// add takes a sample of a series that has counted since start.
+func (t *translated) add(s *decode.Sample, start int64) error {
+	if err := t.decoder.Add(s); err != nil || t.watch == nil {
+		return err
+	}
+	sender := t.resource
+	if s.Metadata.Type != string(model.MetricTypeGauge) { // A gauge's start may change with each point.
+		sender += uint64(start)
+	}
+	t.watch.note(t.decoder.Last(), sender, s.T)
+	return nil
 }
