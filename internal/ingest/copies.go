@@ -74,8 +74,8 @@ func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
 	if err := r.reserve(seriesBytes + int64(len(key)) + r.beginRun(route.TargetOf(key))); err != nil {
 		return 0, err
 	}
-	hash := original.place - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
-	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), place: hash, standIn: true}), append(r.standsFor, of)
+	hash := original.hash - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
+	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), hash: hash, place: hash, standIn: true}), append(r.standsFor, of)
 	return int32(len(r.series) - 1), nil
 }
 

@@ -7,7 +7,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
-	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/ingest/route"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -78,7 +77,7 @@ func (p *part) samples() iter.Seq2[int, *sample] {
 func (r *request) encodeParts() {
 	const sampleBytes = write.MostPlainBytes - len(samples.Digest{})
 	size := len(r.samples)*sampleBytes + len(r.series)*len(samples.Digest{}) + (len(r.parts)+1)*write.MostPlainBytes // A series may be in several.
-	if r.inSequences || r.batch != nil || r.onBehalf != 0 || len(r.encoded) > 0 || r.used+int64(size) > min(r.limit, decode.MaxPooledBytes) {
+	if r.inSequences || r.batch != nil || r.onBehalf != 0 || len(r.encoded) > 0 || r.used+int64(size) > r.ordinaryBytes() {
 		return
 	}
 	if r.reserve(int64(size)) != nil {

@@ -140,7 +140,7 @@ func (r *request) placeRun(guesser *route.Guesser, series []requestSeries) {
 	var places [route.PlacedAtOnce]topology.Hash
 	for some := range slices.Chunk(series, len(places)) {
 		for i := range some {
-			places[i] = some[i].place
+			places[i] = some[i].hash
 		}
 		lost := guesser.Place(places[:len(some)])
 		for i := range some {
@@ -179,7 +179,7 @@ func (p *part) mayName(series int32) bool {
 	r := p.request
 	s, permit := &r.series[series], r.permitOf(series)
 	if *permit == nil || (*permit).To != p.Owner {
-		*permit = r.routes.Permit(r.at(s.key), p.Owner, p.lastPermit)
+		*permit = r.routes.Permit(r.at(s.key), s.hash, p.Owner, p.lastPermit)
 	}
 	if p.lastPermit = *permit; *permit == nil {
 		r.lose(s)

@@ -111,6 +111,7 @@ type span struct{ start, end int32 }
 
 type requestSeries struct {
 	key     span
+	hash    topology.Hash
 	place   topology.Hash  // on the ring; its hash until guessPlaces
 	sender  uint16         // see senderOf
 	digest  samples.Digest // see digestSeries
@@ -194,6 +195,12 @@ func (r *request) Fill(read func() error) error {
 	return read()
 }
 
+// ordinaryBytes is the most that a request keeps before it is known to fit. On all but the smallest nodes, that
+// is room for vmagent's 10,000 series with long labels.
+func (r *request) ordinaryBytes() int64 {
+	return min(r.limit, max(r.limit/16, decode.MaxPooledBytes))
+}
+
 // Foresee takes the bytes of the message that its series have taken so far, and that are left. It grows the
 // lists once. Left to append, they would be copied twenty times, into five times their size of fresh memory, and that just when
 // requests pile up and find none to reuse.
@@ -207,7 +214,7 @@ func (r *request) Foresee(read, left int) {
 	}
 	ample := func(n int) int { return whole(n + n/8) }
 	need := int64(ample(int(r.used)))
-	if need > min(r.limit, decode.MaxPooledBytes) || need > r.reserved && r.account.Reserve(need-r.reserved) != nil {
+	if need > r.ordinaryBytes() || need > r.reserved && r.account.Reserve(need-r.reserved) != nil {
 		return
 	}
 	r.reserved = max(r.reserved, need)
@@ -261,7 +268,7 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	}
 	r.series = append(r.series, requestSeries{})
 	series := &r.series[len(r.series)-1]
-	series.key, series.place, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.MayHaveCounterpart
+	series.key, series.hash, series.place, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.Hash, s.MayHaveCounterpart
 	if s.From != nil {
 		series.sender, err = r.senderOf(s.From)
 	}
@@ -315,7 +322,7 @@ func (r *request) reserveMore() error {
 	if r.used > r.limit {
 		return decode.ErrTooLarge
 	}
-	if r.phase == trying && r.used > decode.MaxPooledBytes {
+	if r.phase == trying && r.used > r.ordinaryBytes() {
 		r.phase = counting
 	}
 	if r.phase == counting {

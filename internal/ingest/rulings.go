@@ -71,7 +71,7 @@ func (r *request) asBatch() (*client.Batch, error) {
 		b.Senders = append(b.Senders, client.Sender{GroupLabel: s.GroupLabel, Group: s.GroupName, Name: s.Name, FormerName: s.FormerName})
 	}
 	for i, s := range r.series {
-		b.Series[i] = client.Series{Key: r.at(s.key), Hash: s.place, Sender: int32(s.sender)}
+		b.Series[i] = client.Series{Key: r.at(s.key), Hash: s.hash, Sender: int32(s.sender)}
 	}
 	for i, s := range r.samples {
 		b.Samples[i] = client.Sample{T: s.t, F: s.f, Series: s.series}

@@ -17,6 +17,8 @@ const (
 	shortestRest = 5 * time.Second
 	// longestPass leaves the rest for later, so that a kernel which must work hard for a huge page is seldom asked.
 	longestPass = 200 * time.Millisecond
+	// Each request has the kernel interrupt the other processors, so one is for a run of pages.
+	longestRun = 16 * size
 )
 
 // Keep goes over the heap now and then, for ever. It returns at once if the system has no huge pages, or has them switched off.
@@ -39,9 +41,16 @@ func pass(deadline time.Time) {
 	for residenceOf(at-size) != unmapped { // The heap grows upward without gaps.
 		at -= size
 	}
-	for ; time.Now().Before(deadline); at += size {
-		if r := residenceOf(at); r == unmapped || r == whole && collapse(at) != nil {
+	for time.Now().Before(deadline) {
+		end, next := at, residenceOf(at)
+		for ; next == whole && end-at < longestRun; next = residenceOf(end) {
+			end += size
+		}
+		if end > at && collapse(at, end-at) != nil || next == unmapped {
 			return
+		}
+		if at = end; next == partial {
+			at += size
 		}
 	}
 }

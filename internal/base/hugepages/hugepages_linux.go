@@ -27,9 +27,9 @@ func residenceOf(start uintptr) residence {
 	return whole
 }
 
-// collapse does nothing, quickly, to what is a huge page already. It fails before Linux 6.1, and if the kernel can free no huge page.
-func collapse(start uintptr) error {
-	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, size, unix.MADV_COLLAPSE); errno != 0 && errno != unix.EAGAIN {
+// collapse does nothing to what is a huge page already. It fails before Linux 6.1, and if the kernel can free no huge page.
+func collapse(start, bytes uintptr) error {
+	if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start, bytes, unix.MADV_COLLAPSE); errno != 0 && errno != unix.EAGAIN {
 		return errno
 	}
 	return nil

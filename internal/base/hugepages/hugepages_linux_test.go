@@ -29,7 +29,7 @@ func TestAPassMovesWhatIsInUseAndTakesNoMoreMemory(t *testing.T) {
 	for i := 0; i < len(sparse); i += size / 2 {
 		sparse[i] = 1
 	}
-	if !enabled() || collapse(uintptr(unsafe.Pointer(&dense[size]))&^(size-1)) != nil {
+	if !enabled() || collapse(uintptr(unsafe.Pointer(&dense[size]))&^(size-1), size) != nil {
 		t.Skip("this system gives no huge pages")
 	}
 	before := memory(t, "Anonymous")

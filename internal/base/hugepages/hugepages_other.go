@@ -8,4 +8,4 @@ func enabled() bool { return false }
 
 func residenceOf(uintptr) residence { return unmapped }
 
-func collapse(uintptr) error { return errors.ErrUnsupported }
+func collapse(_, _ uintptr) error { return errors.ErrUnsupported }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -22,10 +23,10 @@ type Permit struct {
 
 // Permit returns one for a series that a shard has said it lacks, or nil if the caller must Find the series.
 // It returns like, which may be nil, if that serves.
-func (r *Router) Permit(labels []byte, to leader.Owner, like *Permit) *Permit {
-	table, series := r.rows.Table(), samples.PlacedOf(labels)
-	id, row, known := rowOf(table, series.Key)
-	if !known || !to.Hashes.Has(row.Newest().Place(series.Hash)) || !hasOlder(to.Hashes, row, series.Hash) {
+func (r *Router) Permit(labels []byte, hash topology.Hash, to leader.Owner, like *Permit) *Permit {
+	table := r.rows.Table()
+	id, row, known := rowOf(table, samples.PlacementKeyOf(labels))
+	if !known || !to.Hashes.Has(row.Newest().Place(hash)) || !hasOlder(to.Hashes, row, hash) {
 		return nil
 	}
 	permit := Permit{To: to, id: id, row: row, epoch: table.Epoch}
