@@ -43,7 +43,7 @@ type sifter struct {
 // sift returns the usual metrics of a message, and a message with all else. That has the same resources and scopes.
 func (o *Receiver) sift(message []byte, account *budget.Account) (rest []byte, taken []usualMetrics, err error) {
 	most := siftingCopies * int64(len(message))
-	if o.settings.PromoteScopeMetadata || most > account.Spare() {
+	if o.settings.PromoteScopeMetadata || most > account.Ceiling()/2 {
 		return message, nil, nil
 	}
 	if err := decode.AwaitMemory(account, most); err != nil {

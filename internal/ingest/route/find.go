@@ -46,9 +46,9 @@ type sought struct {
 }
 
 func byKey(series []Series) (keys []*sought) {
-	found := map[placement.Key]*sought{}
+	found, placer := map[placement.Key]*sought{}, samples.KeyPlacer{}
 	for i := range series {
-		s, p := &series[i], samples.PlacedOf(series[i].Labels)
+		s, p := &series[i], placer.Of(series[i].Labels)
 		s.hash, s.target = p.Hash, targetOf(p.Key, s.Labels)
 		k := found[p.Key]
 		if k == nil {

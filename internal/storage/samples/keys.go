@@ -28,17 +28,22 @@ func PlacedOf(key []byte) Placed {
 // PlacementKeyOf is PlacedOf without the hash, which takes most of its time.
 func PlacementKeyOf(key []byte) (k placement.Key) {
 	for name, value := range KeyPairs(key) {
-		switch name {
-		case tenant.StoredLabel:
-			k.Tenant = value
-		case jobLabel:
-			k.Job = value
-		case placement.NamespaceLabel: // the last of the three
-			k.Namespace = value
-			return k
+		if setPlacing(&k, name, value); name == placement.NamespaceLabel { // the last of the three
+			break
 		}
 	}
 	return k
+}
+
+func setPlacing(k *placement.Key, name, value string) {
+	switch name {
+	case tenant.StoredLabel:
+		k.Tenant = value
+	case jobLabel:
+		k.Job = value
+	case placement.NamespaceLabel:
+		k.Namespace = value
+	}
 }
 
 // PlacementKeys returns a function, for one goroutine, that gives a series' key. It shares the view's memory.

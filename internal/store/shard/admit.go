@@ -3,6 +3,7 @@ package shard
 import (
 	"errors"
 
+	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -44,7 +45,9 @@ type entryWriter struct {
 
 	inRecovery uint64 // that of the replica.Entry
 	terms      terms
-	told       map[told]bool // see turnBack
+	placer     samples.KeyPlacer
+	summarized *placement.Key // the last that has become active; may be nil
+	told       map[told]bool  // see turnBack
 
 	names       *samples.Names // opened when first needed
 	jobMetricOf func(samples.ID) jobMetric

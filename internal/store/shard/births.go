@@ -73,7 +73,7 @@ func (a *entryWriter) judgeBirth() birth {
 	if !a.usesRows() {
 		return birth{}
 	}
-	p := samples.PlacedOf(a.key)
+	p := a.placer.Of(a.key)
 	if p.Key.Job == "" {
 		return birth{}
 	}
@@ -188,7 +188,7 @@ func (m *Machine) screen(entry []byte, handover bool) (_ []byte, _ grants, err e
 // newcomersIn also numbers the records that have labels, with a job or without, and says which is the first of each one's series.
 func newcomersIn(records []byte) (byKey map[placement.ID]*newcomers, firsts []int) {
 	byKey = map[placement.ID]*newcomers{}
-	seen := map[string]int{}
+	seen, placer := map[string]int{}, samples.KeyPlacer{}
 	reader := write.NewRecordReader(records)
 	defer reader.Release()
 	for some := reader.Next(); len(some) > 0; some = reader.Next() {
@@ -203,7 +203,7 @@ func newcomersIn(records []byte) (byKey map[placement.ID]*newcomers, firsts []in
 			}
 			first := len(firsts)
 			seen[unsafe.String(unsafe.SliceData(labels), len(labels))], firsts = first, append(firsts, first)
-			if p := samples.PlacedOf(labels); p.Key.Job != "" {
+			if p := placer.Of(labels); p.Key.Job != "" {
 				key := p.Key.ID()
 				n := byKey[key]
 				if n == nil {

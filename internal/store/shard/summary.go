@@ -97,8 +97,12 @@ func (m *Machine) openSpan() summary.Span {
 
 // summarizeActive is called before the current record's series becomes active.
 func (a *entryWriter) summarizeActive() {
-	if a.summarizer.listens() {
-		a.summarizer.add(samples.PlacementKeyOf(a.currentKey()), a.openSpan())
+	if !a.summarizer.listens() {
+		return
+	}
+	if key := samples.PlacementKeyOf(a.currentKey()); a.summarized == nil || key != *a.summarized {
+		a.summarizer.add(key, a.openSpan())
+		a.summarized = new(key)
 	}
 }
 

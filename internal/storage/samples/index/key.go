@@ -63,6 +63,9 @@ func cutPair(key string) (name, value, rest string) {
 	return name, value, rest
 }
 
+// CutPair splits the first pair off a valid key.
+func CutPair(key string) (name, value, rest string) { return cutPair(key) }
+
 func cutString(s string) (head, rest string) {
 	if s != "" && s[0] < 0x80 && int(s[0]) < len(s) {
 		return s[1 : 1+s[0]], s[1+s[0]:]

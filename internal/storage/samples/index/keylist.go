@@ -1,9 +1,13 @@
 package index
 
 import (
+	"cmp"
+	"encoding/binary"
 	"hash/maphash"
 	"iter"
+	"maps"
 	"slices"
+	"strings"
 )
 
 // A keyList holds keys as rows of numbers, and the bytes of each distinct pair once. Pairs are numbered
@@ -42,11 +46,7 @@ func (l *keyList) value(row int, name string) string {
 
 // sorted returns the tables that a merge reads, for keys that have these ids.
 func (l *keyList) sorted(ids []ID) *tables {
-	order := make([]uint32, l.pairs.len())
-	for n := range order {
-		order[n] = uint32(n)
-	}
-	slices.SortFunc(order, func(a, b uint32) int { return comparePairs(alias(l.pairs.at(a)), alias(l.pairs.at(b))) })
+	order := l.order()
 	t := &tables{ids: ids, pairs: makeLists[byte](nil, len(order), len(l.pairs.items)), rows: lists[uint32]{l.rows.starts, make([]uint32, len(l.rows.items))}}
 	rank := make([]uint32, len(order))
 	for i, n := range order {
@@ -57,6 +57,57 @@ func (l *keyList) sorted(ids []ID) *tables {
 		t.rows.items[i] = rank[n]
 	}
 	return t
+}
+
+// order returns the numbers of the pairs, as comparePairs sorts them. It sorts those of each name
+// by themselves, and mostly by a word of their values, so that it seldom has to fetch a pair.
+func (l *keyList) order() []uint32 {
+	type entry struct {
+		word   uint64
+		number uint32
+	}
+	byName := map[string][]uint32{}
+	for n := range uint32(l.pairs.len()) {
+		name, _ := cutString(alias(l.pairs.at(n)))
+		byName[name] = append(byName[name], n)
+	}
+	valueOf := func(n uint32) string {
+		_, value, _ := cutPair(alias(l.pairs.at(n)))
+		return value
+	}
+	order := make([]uint32, 0, l.pairs.len())
+	var entries []entry
+	for _, name := range slices.Sorted(maps.Keys(byName)) {
+		numbers := byName[name]
+		shared := valueOf(numbers[0]) // All values begin so, and the word follows it.
+		for _, n := range numbers {
+			shared = commonStart(shared, valueOf(n))
+		}
+		entries = slices.Grow(entries[:0], len(numbers))
+		for _, n := range numbers {
+			var word [8]byte
+			copy(word[:], valueOf(n)[len(shared):])
+			entries = append(entries, entry{binary.BigEndian.Uint64(word[:]), n})
+		}
+		slices.SortFunc(entries, func(a, b entry) int {
+			if a.word != b.word {
+				return cmp.Compare(a.word, b.word)
+			}
+			return strings.Compare(valueOf(a.number), valueOf(b.number))
+		})
+		for _, e := range entries {
+			order = append(order, e.number)
+		}
+	}
+	return order
+}
+
+func commonStart(a, b string) string {
+	n := 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
 }
 
 // A keyWriter adds to a keyList. The zero value is empty.
@@ -128,7 +179,7 @@ func (w *keyWriter) slotOf(hash uint32, pair string) *uint32 {
 
 // bytes bounds the memory of the writer, and of what sorted returns.
 func (w *keyWriter) bytes() int {
-	const pairBytes, rowBytes = 2*(4+8) + 4*4 + 3*4, 2*4 + 4
+	const pairBytes, rowBytes = 2*(4+8) + 4*4 + 3*4 + 2*4 + 16, 2*4 + 4
 	return 3*len(w.pairs.items) + pairBytes*len(w.facts) + 3*4*len(w.rows.items) + rowBytes*w.len()
 }
 
