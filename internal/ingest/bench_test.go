@@ -36,8 +36,8 @@ func BenchmarkSenders(b *testing.B) {
 		}
 	}
 	sample := func(i int) (int64, float64) { return fleet.Spec().End + int64(i/50), float64(i * i) }
-	version1 := func(all []labels.Labels, reshape func([]prompb.Label) []prompb.Label) (bodies [][]byte) {
-		for some := range slices.Chunk(all[:requests*perRequest], perRequest) {
+	inRequestsOf := func(size int, all []labels.Labels, reshape func([]prompb.Label) []prompb.Label) (bodies [][]byte) {
+		for some := range slices.Chunk(all[:requests*perRequest], size) {
 			var message prompb.WriteRequest
 			for i, series := range some {
 				t, v := sample(i)
@@ -46,6 +46,9 @@ func BenchmarkSenders(b *testing.B) {
 			bodies = append(bodies, compress(&message))
 		}
 		return bodies
+	}
+	version1 := func(all []labels.Labels, reshape func([]prompb.Label) []prompb.Label) [][]byte {
+		return inRequestsOf(perRequest, all, reshape)
 	}
 	var version2 [][]byte
 	for some := range slices.Chunk(queued[:requests*perRequest], perRequest) {
@@ -72,6 +75,7 @@ func BenchmarkSenders(b *testing.B) {
 		return slices.Insert(ls, 1, prompb.Label{Name: "__replica__", Value: "prometheus-0"})
 	}
 	benchmarkBodies(b, "whole scrapes", version1(scraped, asItIs), (*decode.Decoder).Version1, "")
+	benchmarkBodies(b, "16,000 at once", inRequestsOf(8*perRequest, scraped, asItIs), (*decode.Decoder).Version1, "")
 	benchmarkBodies(b, "one of 16 queues", version1(queued, asItIs), (*decode.Decoder).Version1, "")
 	benchmarkBodies(b, "unsorted", version1(scraped, targetLast), (*decode.Decoder).Version1, "")
 	benchmarkBodies(b, "tenant", version1(queued, asItIs), (*decode.Decoder).Version1, "team-a")
