@@ -71,7 +71,7 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 func (l *shardQueue) encode(parts []*part) []byte {
 	size := 0
 	for _, p := range parts {
-		if p.unknown > 0 {
+		if p.unknown+p.histograms > 0 {
 			size += p.bytes
 		} else {
 			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
