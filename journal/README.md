@@ -36,6 +36,9 @@ Add a line here for each new entry; a test checks that.
 | [921](921-what-the-newest-steps-still-cost.md) | What the newest steps still cost |
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
+| [940](940-wake-less-for-each-write.md) | Give every node timer slack, and hold senders from ten requests a second |
+| [941](941-hash-a-new-series-once.md) | Hash a new series' labels once on each node |
+| [942](942-read-usual-otlp-in-place.md) | Read OTLP's usual metrics in place, and larger requests in one pass |
 | [930](930-promise-absence-only-after-telling.md) | Promise to lack a series only after other shards have heard of its end |
 | [931](931-probe-a-target-by-a-few-digests.md) | Learn an unseen target's window from a few of its series |
 | [932](932-make-windows-the-default.md) | Make windows the default, and keep a triple's leaders together |

@@ -1,0 +1,24 @@
+# Hash a new series' labels once on each node
+
+This goes on from [862](862-keep-new-series-as-numbered-labels.md).
+
+## Problem, and how we knew
+
+New series came 1.4 times as fast as in 0.3.0, and the aim was twice. In a burst's profile, a query node spent 19% in `route.Permit`, which hashed labels that the decoder had hashed.
+With windows, every replica hashed them again, and the leader once more, for 5% of the stores' time. Sorting a flush's new pairs took 3%.
+
+## Changes
+
+The gains are shares of those profiles. They were not timed apart.
+
+| Change | Gain |
+| --- | --- |
+| A request keeps each series' hash, for 8 bytes | About a tenth of a query node |
+| A `KeyPlacer` hashes only the labels in which a key differs from the one before | Up to 5% of the stores, with windows |
+| New pairs are sorted name by name, by eight bytes of the value that follow what all share | Up to 3% |
+| An entry tells the summary of a key once for each run of series | 1% |
+
+## What is left
+
+Of the stores' time, flushes take 25%, numbering labels 8% and the leader's two searches for each digest 10%. The first touch of fresh memory is another 6%, and a fifth of the query node's time.
+With windows on six stores, a quarter of `slice` came at 78,000 series a second beside 0.3.0's 136,000, in one run before the last three changes. The cause was not traced.
