@@ -179,7 +179,7 @@ func (w *keyWriter) slotOf(hash uint32, pair string) *uint32 {
 
 // bytes bounds the memory of the writer, and of what sorted returns.
 func (w *keyWriter) bytes() int {
-	const pairBytes, rowBytes = 2*(4+8) + 4*4 + 3*4 + 2*4 + 16, 2*4 + 4
+	const pairBytes, rowBytes = 2*(4+8) + 4*4 + 3*4, 2*4 + 4
 	return 3*len(w.pairs.items) + pairBytes*len(w.facts) + 3*4*len(w.rows.items) + rowBytes*w.len()
 }
 
