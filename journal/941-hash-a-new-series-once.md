@@ -22,3 +22,9 @@ The gains are shares of those profiles. They were not timed apart.
 
 Of the stores' time, flushes take 25%, numbering labels 8% and the leader's two searches for each digest 10%. The first touch of fresh memory is another 6%, and a fifth of the query node's time.
 With windows on six stores, a quarter of `slice` came at 78,000 series a second beside 0.3.0's 136,000, in one run before the last three changes. The cause was not traced.
+
+## The fault `series-burst` on four cores
+
+CI gives this fault 14 cores. On four, shared with other work, it broke the promise of availability in all five runs with these changes and those of [940](940-wake-less-for-each-write.md), and in one of three without them.
+Two of the five left some changes out: the timer slack, or else the sorting, the summary's runs and the huge pages' runs. So no one change was found to cause it.
+In every run, small queries waited 9 s or more behind the look-ups of two million series, and they time out at 10 s. No sample was lost, and no answer was wrong. Why they wait so long was not traced.
