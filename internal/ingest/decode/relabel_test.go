@@ -55,7 +55,9 @@ func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (o
 	d := New(r.Before(out, &dropped), Source{HA: []HALabelPair{{Replica: "replica", Cluster: "cluster"}}, Version: version.V4, Owner: "team"})
 	require.NoError(t, d.Fill(func() error {
 		for _, text := range series {
-			s := Sample{Labels: labelsOfWords(text), T: 1000 * second}
+			var sent []labels.Label
+			labelsOfWords(text).Range(func(l labels.Label) { sent = append(sent, l) })
+			s := Sample{Labels: sent, T: 1000 * second}
 			if strings.HasSuffix(text, "!") {
 				s.F = math.Float64frombits(value.StaleNaN)
 			}
