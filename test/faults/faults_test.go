@@ -33,7 +33,8 @@ var sickStore = map[string]string{
 	"hung-reads": "fanout-tiny",
 }
 
-// withWindows has the faults whose cluster places series by windows. Six stores would otherwise go by the plain hash.
+// withWindows has the faults whose cluster places series by windows under the race detector. A thorough run
+// repeats them without it, and the six stores then go by the plain hash.
 var withWindows = []string{
 	"kill-all", "kill-query", "rolling-restart", "restart-in-outage", "killed-beside-silent", "three-down", "minority", "cut-leader",
 	"empty-disk", "old-disk", "old-majority", "torn-log", "flipped-bit", "full-disk", "reshape", "growth", "deletions",
@@ -47,7 +48,7 @@ func TestPromisesHold(t *testing.T) {
 			continue
 		}
 		if *names {
-			fmt.Println("fault", f.Name)
+			fmt.Println("fault", f.Name, slices.Contains(withWindows, f.Name))
 			continue
 		}
 		t.Run(f.Name, func(t *testing.T) {
@@ -79,7 +80,7 @@ func TestPromisesHold(t *testing.T) {
 				harness.Program("fanout-lab"), "faults", "--program", program, "--fault", f.Name,
 				"--late-window", lateWindow, "--series=300", "--rate=40",
 			}
-			if slices.Contains(withWindows, f.Name) {
+			if slices.Contains(withWindows, f.Name) && harness.Race() {
 				argv = append(argv, "--windows")
 			}
 			if !*all {

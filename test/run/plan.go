@@ -135,11 +135,11 @@ func eachFault(ctx context.Context, programs *builder, all job) (jobs []*job, er
 	}
 	cmd.Args = append(cmd.Args, "-names")
 	output, err := cmd.CombinedOutput()
-	for _, name := range regexp.MustCompile(`(?m)^fault (\S+)$`).FindAllSubmatch(output, -1) {
+	for _, name := range regexp.MustCompile(`(?m)^fault (\S+) (true|false)$`).FindAllSubmatch(output, -1) {
 		one := all
 		one.test += "/" + string(name[1])
 		one.least = max(faultCores, floods[string(name[1])])
-		if one.race && slices.Contains(timesRules, string(name[1])) {
+		if hasWindows := string(name[2]) == "true"; one.race && (hasWindows || slices.Contains(timesRules, string(name[1]))) {
 			plain := one
 			plain.race, plain.mustPass, plain.least = false, true, faultCores
 			jobs = append(jobs, &plain)
