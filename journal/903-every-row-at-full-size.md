@@ -31,7 +31,7 @@ Through the restarts nothing failed, and the worst 10 s had a p99 of 3.6 s. 0.2.
 
 - **The p99 follows what the hosts take from the query nodes.** For the cut's first 100 s they took up to 59% of all four, and spans of 10 s had a p99 of 0.7 to 5.5 s. In its last 90 s they took less from three of them, and the spans had 81 to 334 ms. No run here says what quiet hosts would give.
 - **Writes are what fills a query node.** Taking them is 59% of its CPU under `week`, and 41 to 45% under the others. Reads are under a tenth in `week`. Four nodes need over three cores each, so half of eight leaves no slack.
-- **Senders that are behind push without a pause.** Two of the three senders' machines lost 30 to 47% before the cut of `day`, and were a minute behind when it began.
+- **Senders that are behind push without a pause.** Two of the three senders' machines lost 26 to 47% before the cut of `day`, and were a minute behind when it began.
 - **Hand-offs went round.** With all four nodes busy, half of the writes under `day` were decoded by another node than their own, and some 4,000 were taken back. A node now hands nothing to one that is starved too. That came after these runs.
 - **The overload ended in timeouts, not refusals.** Each node had 7,000 to 12,000 goroutines. This is [K15](bug-K15-an-incident-without-a-zone.md), and is open.
 
