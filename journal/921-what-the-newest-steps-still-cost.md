@@ -20,7 +20,7 @@ All of these were built together, so only the shares in profiles tell them apart
 | --- | --- |
 | One dense bitmap of the series that are alive | 47, 6 |
 | A pin is checked in two passes over a batch, and then only for the series that were written | 44, 22 |
-| Punctual slots are read in the order of their widths, and other times are searched from where they would be if punctual | 86, 86: **no clear gain** |
+| Times that are not punctual are searched from where they would be if they were | not measured apart |
 | A block's entry is verified once for a batch, and not four times | not measured apart |
 
 Old and new ran at the same time on a busy machine, three times. The figures are ns of CPU for a series.
@@ -46,7 +46,9 @@ A call's fixed cost is unchanged. In a profile of 417 rules a second on 24 store
 
 ## What failed
 
-**Not looking at spans** in selections of 32 to 1,024 series saved an eighth of such a read. But series that had ended would then count against a small budget, and a test of classes saw that. It was not committed.
+**Reading punctual slots in the order of their widths** (`5bf3e8bf`) was to spare mispredictions. Switched off in one build, `rate` took 191, 183, 196 and 196 ns, and with it 216, 194, 195 and 235. So it is gone, though the table above was measured with it.
+
+**Not looking at spans** in selections of 32 to 1,024 series saved a tenth of such a read, by the profile. But series that had ended would then count against a small budget, and a test of classes saw that. It was not committed.
 
 ## What would reopen it
 

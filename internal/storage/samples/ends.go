@@ -99,3 +99,39 @@ func (r *Reader) addEnds(b *cursor, places []place, e *chunk.Ends) error {
 	}
 	return nil
 }
+
+// addHeadEnds takes a slot for each series.
+func (r *Reader) addHeadEnds(h *head, ids []ID, slots []*slot, e *chunk.Ends) error {
+	r.lines = h.fetchColumns(slots, r.lines)
+	var f slotFloats
+	for i, first := range slots {
+		switch {
+		case first == nil:
+		case first.spilled():
+			if err := r.addSpilledEnds(h, ids[i], i, e); err != nil {
+				return err
+			}
+		default:
+			for s := range h.chain(first) {
+				f.readFrom(h, s)
+				f.addEnds(i, e, r)
+			}
+		}
+	}
+	return nil
+}
+
+// addSpilledEnds copies and sorts what a head has of a series, which is number i of its batch.
+func (r *Reader) addSpilledEnds(h *head, id ID, i int, e *chunk.Ends) error {
+	r.clear()
+	if err := h.read(id, r); err != nil {
+		return err
+	}
+	if len(r.runs) > 0 {
+		e.Skip(i)
+		return nil
+	}
+	r.sortFloats()
+	e.AddSamples(i, r.T, r.V)
+	return nil
+}

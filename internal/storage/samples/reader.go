@@ -65,13 +65,11 @@ type Reader struct {
 	firsts    []int32 // each series' first entry in one of blocks, then in the next
 	places    []place
 	slotHeads []*head
-	slots     []*slot               // likewise
-	numbers   []int32               // of one head's slots
-	lines     []uintptr             // of their columns
-	pieces    [rawWidth + 1][]piece // of those, by the width of their values
-	odd       []int                 // the series whose slots give no pieces
-	located   int                   // series, in this view
-	scattered bool                  // they are too far apart to follow
+	slots     []*slot   // likewise
+	numbers   []int32   // of one head's slots
+	lines     []uintptr // of their columns
+	located   int       // series, in this view
+	scattered bool      // they are too far apart to follow
 
 	prefetched      []ID // the batch whose first entries firsts has, for each of blocks
 	prefetchedRead  int  // how many of it have been read since

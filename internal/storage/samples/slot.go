@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	promvalue "github.com/prometheus/prometheus/model/value"
+
+	"github.com/fanoutdb/fanout/internal/storage/chunk"
 )
 
 const slotSize = int(unsafe.Sizeof(slot{}))
@@ -47,28 +49,23 @@ func (s *slot) spilled() bool   { return s.load()&hasSpill != 0 }
 
 // fetchColumns brings the columns of some slots, which may be nil, into the processor's cache. It returns its scratch space.
 func (h *head) fetchColumns(slots []*slot, lines []uintptr) []uintptr {
+	const lineBytes = 64
 	lines = lines[:0]
 	for _, s := range slots {
-		if s != nil {
-			lines = h.appendLines(lines, s)
+		if s == nil {
+			continue
 		}
-	}
-	loadLines(lines)
-	return lines
-}
-
-// appendLines appends the address of each line of the processor's cache in which a slot's columns have items.
-func (h *head) appendLines(lines []uintptr, s *slot) []uintptr {
-	const lineBytes = 64
-	n := s.load().len()
-	for _, c := range [...]column{column(s.times.Load()), column(s.values.Load())} {
-		if c != 0 {
-			first := uintptr(h.slabs.Load().items(c).first)
-			for at := 0; at < n*c.width().bytes(); at += lineBytes {
-				lines = append(lines, first+uintptr(at))
+		n := s.load().len()
+		for _, c := range [...]column{column(s.times.Load()), column(s.values.Load())} {
+			if c != 0 {
+				first := uintptr(h.slabs.Load().items(c).first)
+				for at := 0; at < n*c.width().bytes(); at += lineBytes {
+					lines = append(lines, first+uintptr(at))
+				}
 			}
 		}
 	}
+	loadLines(lines)
 	return lines
 }
 
@@ -130,17 +127,17 @@ func (f *slotFloats) clip(mint, maxt int64) (lo, hi int, first, last int64) {
 	return lo, hi, first, last
 }
 
-// valuesAt returns the values of two samples, of which lo is not the later, given that of the slot's first.
-func (c items) valuesAt(firstV float64, lo, hi int) (float64, float64) {
-	switch c.width {
+// valuesAt returns the values of two samples, of which lo is not the later.
+func (f *slotFloats) valuesAt(lo, hi int) (float64, float64) {
+	switch f.values.width {
 	case noWidth:
-		return firstV, firstV
+		return f.firstV, f.firstV
 	case rawWidth:
-		raw := itemsOf[float64](c, hi+1)
+		raw := itemsOf[float64](f.values, hi+1)
 		return raw[lo], raw[hi]
 	}
-	x := int64(firstV) + c.sum(0, lo)
-	return float64(x), float64(x + c.sum(lo, hi))
+	x := int64(f.firstV) + f.values.sum(0, lo)
+	return float64(x), float64(x + f.values.sum(lo, hi))
 }
 
 // decode appends the samples in [mint, maxt].
@@ -164,6 +161,29 @@ func (f *slotFloats) decode(mint, maxt int64, ts []int64, vs []float64) ([]int64
 		addUp(newVs, f.values, lo, int64(f.firstV)+f.values.sum(0, lo), 0)
 	}
 	return ts, vs
+}
+
+// addEnds adds the samples to series i of e. It may overwrite r's series.
+func (f *slotFloats) addEnds(i int, e *chunk.Ends, r *Reader) {
+	const fewSteps = 2 // beyond which it is quicker to add up the columns once
+	if f.slotState&hasMarker != 0 || e.Grid.Len > fewSteps || e.Watches() && f.times.width != noWidth {
+		mint, maxt := e.Bounds()
+		if r.T, r.V = f.decode(mint, maxt, r.T[:0], r.V[:0]); len(r.T) > 0 {
+			e.AddSamples(i, r.T, r.V)
+		}
+		return
+	}
+	if e.Watches() {
+		if lo, hi, first, last := f.clip(e.Bounds()); lo <= hi {
+			e.WatchPunctual(i, first, last, f.interval())
+		}
+	}
+	for step := range e.Grid.Len {
+		if lo, hi, first, last := f.clip(e.Window(step)); lo <= hi {
+			firstV, lastV := f.valuesAt(lo, hi)
+			e.Add(i, step, hi-lo+1, first, last, firstV, lastV, f.slotState&hasDrop == 0)
+		}
+	}
 }
 
 // markerFlag returns the flag that a slot with this value needs.
