@@ -34,6 +34,7 @@ Add a line here for each new entry; a test checks that.
 | [890](890-windows-at-full-size.md) | Windows at full size |
 | [920](920-why-day-fails-on-300-stores.md) | Why `day` fails on 300 stores of one machine |
 | [921](921-what-the-newest-steps-still-cost.md) | What the newest steps still cost |
+| [922](922-what-still-pays-with-windows.md) | What still pays with windows |
 | [891](891-what-a-sample-costs-with-all-changes.md) | What a sample costs with all the changes together |
 | [895](895-audit-windows-on-machines.md) | Audit windows and skipping on separate machines |
 | [940](940-wake-less-for-each-write.md) | Give every node timer slack, and hold senders from ten requests a second |
