@@ -34,7 +34,7 @@ To give it the merged view everywhere behind the horizon would hide the samples 
 
 ## Tables were the larger problem
 
-Four days of 40 counters, with 0.1% failing, as a ratio to one sender's disk (`TestAThinnedPairTakesLittleMoreDiskThanOneSender`):
+Four days of 40 counters (the test now has 12), with 0.1% failing, as a ratio to one sender's disk (`TestAThinnedPairTakesLittleMoreDiskThanOneSender`):
 
 | | Healthy | One takeover | One each day |
 | --- | --- | --- | --- |

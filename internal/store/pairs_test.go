@@ -61,6 +61,9 @@ func TestStoresEqualTheModelOfHAGroups(t *testing.T) {
 					c.check()
 				}
 				c.sealAll()
+				if seed%4 == 1 { // The clock began at midnight. Once the horizon passes that, even a short day is thinned.
+					time.Sleep(5 * time.Minute)
+				}
 				c.thin()
 				for range 2 {
 					c.check()

@@ -31,7 +31,7 @@ func (c *haCluster) change(name, value string) {
 func (c *haCluster) sealAll() {
 	c.t.Log("seal all")
 	c.change("late-window", "30s")
-	time.Sleep(7 * time.Minute) // The clock began at midnight, and the horizon then passes that.
+	time.Sleep(2 * time.Minute)
 	c.lateWindow = 30 * time.Second
 }
 

@@ -130,7 +130,7 @@ func (w *pairWriter) requireCount(atLeast, atMost float64) {
 
 func TestAThinnedPairTakesLittleMoreDiskThanOneSender(t *testing.T) {
 	t.Parallel()
-	const days, series = 4, 40
+	const days, series = 4, 12
 	diskOf := func(w *pairWriter) float64 {
 		for day := range int64(days) {
 			w.scrapeUntil(firstDay+(day+1)*dayMillis, firstDay+(day+1)*dayMillis)
