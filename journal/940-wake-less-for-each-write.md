@@ -37,6 +37,8 @@ A thread inherits its slack, and the runtime starts its monitor before `main`. S
 A timer can be 0.5 ms late, and so can a thread that would take over a goroutine from a busy one.
 
 Side by side with 0.3.0 for 270 s, a quarter of `slice` on six stores with windows took 2,521 ns a sample against 3,470, in one run.
+Two clusters of each build then took `medium` side by side for 240 s: 2,417 and 2,344 ns, against 3,258 and 3,312. **Both come to about 0.73.**
+Data was in memory, and the spans cover a quarter of the new build's period of flushes, and nearly all of 0.3.0's.
 
 **The aim of 0.6 is missed.** Of a store's 1,520 ns in one profile of the quarter of `slice`, applying and the leader's look-ups took 490. The rest goes by rounds and ticks: Raft's loop 340,
 the scheduler and its monitor 300, and sockets 210. A store wakes about 30 times a second, with cold caches, and none of the loop's own functions has over 2%.

@@ -18,6 +18,9 @@ The gains are shares of those profiles. They were not timed apart.
 | New pairs are sorted name by name, by eight bytes of the value that follow what all share | Up to 3% |
 | An entry tells the summary of a key once for each run of series | 1% |
 
+A million series went to three stores on three busy cores, three times in turn. They came at 138,000, 178,000 and 141,000 a second, and 0.3.0's at 104,000, 118,000 and 116,000.
+Each took 14 to 16 µs, against 22 to 23. **The aim was missed,** and the gain over the build before is lost in the noise.
+
 ## What is left
 
 Of the stores' time, flushes take 25%, numbering labels 8% and the leader's two searches for each digest 10%. The first touch of fresh memory is another 6%, and a fifth of the query node's time.
