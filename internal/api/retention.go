@@ -65,6 +65,18 @@ func parseFilters(texts []string) (filters []retention.Filter, _ error) {
 	return filters, nil
 }
 
+// checkFilters refuses a new filter that names a replica label. Filters do not see that label, so one that is meant for a standby could expire the leader's samples too.
+func (s *server) checkFilters(filters []retention.Filter) error {
+	for _, f := range filters {
+		for _, pair := range s.Ingest.HALabels() {
+			if f.Keep > 0 && f.Names(pair.Replica) {
+				return fmt.Errorf("--%s: all senders' copies of a series expire together: leave the replica label %s out of %s", retention.FilterFlag, pair.Replica, f.Selector)
+			}
+		}
+	}
+	return nil
+}
+
 // takeRetention removes the retention from the parameters of a change of one tenant's settings, or of settings.AllTenants.
 func takeRetention(text map[string]string, of string) (change retention.Change, _ error) {
 	value, given := text[settings.RetentionName]

@@ -134,6 +134,9 @@ func (s *server) changeSettings(c *call) error {
 		return err
 	}
 	change, err := parseChange(text, c.Form[retention.FilterFlag])
+	if err == nil {
+		err = s.checkFilters(change.Retentions.Filters)
+	}
 	if err != nil {
 		return failure.New(failure.BadData, "%w", err)
 	}

@@ -50,6 +50,7 @@ func TestRetentionByTenantAndBySelector(t *testing.T) {
 		"at least --late-window": {"--tenant", "ruby", "--retention", "1m"},
 		"__tenant_id__":          {"--tenant", "ruby", "--retention-filter", "up:1d"},
 		"SELECTOR:DURATION":      {"--retention-filter", "up"},
+		"all senders' copies":    {"--retention-filter", `{__replica__!="a"}:1d`},
 		"--tenant NAME":          {"--retention", "default"},
 	} {
 		out, err := harness.Run(t, fanout(append([]string{"settings", "--url", c.URL}, flags...)...)...)

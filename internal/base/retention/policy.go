@@ -52,6 +52,12 @@ type Filter struct {
 
 func (f Filter) String() string { return f.Selector + ":" + model.Duration(f.Keep).String() }
 
+// Names reports whether the filter has a matcher for some label.
+func (f Filter) Names(label string) bool {
+	matchers, _ := parseSelector(f.Selector)
+	return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == label })
+}
+
 // ParseDuration reads a retention, or Unset, for which it returns 0.
 func ParseDuration(text string) (time.Duration, error) {
 	if strings.TrimSpace(text) == Unset {
