@@ -141,3 +141,19 @@ func TestReadsDoNotPileUpBehindABucketThatHangs(t *testing.T) {
 		require.NoError(t, s.read(t, 0, 1, false))
 	})
 }
+
+func TestAReadThatOthersKeepRobbingIsNotCalledTooLarge(t *testing.T) {
+	s := newStubbed(t, 100, 32)
+	err := s.cache.Read(t.Context(), func() error {
+		for from := 20; from < 95; from += 15 {
+			require.NoError(t, s.read(t, from*pieceSize, (from+15)*pieceSize, false))
+		}
+		var lease Lease
+		defer lease.Close()
+		lease.ReadThrough(s.cache)
+		lease.Use(s.stub).Lacks(s.stub.Section(0)[:20*pieceSize], false)
+		return lease.Err()
+	})
+	require.Equal(t, failure.Busy, failure.KindOf(err), err)
+	require.NoError(t, s.read(t, 0, 20*pieceSize, false))
+}

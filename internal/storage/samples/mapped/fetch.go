@@ -66,6 +66,7 @@ func (c *Cache) Fetched() int64 { return c.fetched.Load() }
 
 // Read calls read until that does not fail with a *Missing, and fetches what it lacked in between. The cache may be nil.
 func (c *Cache) Read(ctx context.Context, read func() error) error {
+	var before, own int64 // Fetched at the first miss, and the bytes that the read has asked for since
 	for attempts, fetched := 0, 0; ; attempts++ {
 		err := read()
 		missing, lacks := errors.AsType[*Missing](err)
@@ -75,13 +76,20 @@ func (c *Cache) Read(ctx context.Context, read func() error) error {
 		if c == nil {
 			return failure.New(failure.Unavailable, "%v, and this store has no --objstore.config-file", err)
 		}
+		if attempts == 0 {
+			before = c.Fetched()
+		}
 		pieces, most := missing.sorted(), c.slots()
+		robbed := c.Fetched()-before-own > int64(most)*pieceSize
 		switch fetched += len(pieces); {
-		case len(pieces) > most, fetched > 4*most:
+		case len(pieces) > most, fetched > 4*most && !robbed:
 			return failure.New(failure.Execution, "the read needs more from the bucket %s than a store's cache holds, which is %d MiB: select less, or raise --objstore.cache-size",
 				c.from, most*slotSize>>20)
-		case attempts == mostAttempts:
+		case fetched > 4*most, attempts == mostAttempts:
 			return failure.New(failure.Busy, "other reads keep taking the room in the cache of the bucket %s: try again, or raise --objstore.cache-size", c.from)
+		}
+		for _, w := range pieces {
+			own += int64(w.size())
 		}
 		if err := c.fetch(ctx, pieces); ctx.Err() != nil {
 			return ctx.Err()
