@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/upload"
 	"github.com/fanoutdb/fanout/internal/cluster/spread"
@@ -27,6 +28,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 	"github.com/fanoutdb/fanout/internal/query"
+	"github.com/fanoutdb/fanout/internal/query/readership"
 	"github.com/fanoutdb/fanout/internal/query/running"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
@@ -114,6 +116,7 @@ func New(cfg Config) *http.ServeMux {
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
 	s.Query.OnUnclaimedCost(func(d running.Description, cost running.Cost) { s.charge(d, 0, cost) })
 	offer(s, methodCosts, s.costsOf)
+	offer(s, methodReads, func(of tenant.Scope) readership.Reads { return s.Query.Readership.Of(of) })
 	offer(s, methodSenders, s.Ingest.Senders)
 	offer(s, methodUsage, s.usageOf)
 	s.offerExemplars()
@@ -154,6 +157,7 @@ func (s *server) routes() {
 	s.route("cardinality/label_names", s.serve(s.labelNamesCardinality), get, post)
 	s.route("cardinality/label_values", s.serve(s.labelValuesCardinality), get, post)
 	s.route("cardinality/active_series", s.serve(s.activeSeries), get, post)
+	s.route("status/bill", s.serve(s.bill), get)
 	s.route("status/costs", s.serve(s.costStatus), get)
 	s.route("status/placement", s.serve(s.placementStatus), get)
 	s.route("status/ha", s.serve(s.haStatus), get)

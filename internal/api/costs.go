@@ -212,9 +212,19 @@ func (l *costLedger) recent(now time.Time) (copies []costTables) {
 
 func (s *server) costsOf(tenants tenant.Scope) Costs { return s.costs.lastHour(s.Now(), tenants) }
 
-// costStatus adds up the ledgers of all query nodes.
-func (s *server) costStatus(c *call) error {
+// allCosts adds up the ledgers of all query nodes.
+func (s *server) allCosts(c *call) (sums costTables, warnings []string, err error) {
 	const replyBytes = 1 << 20
+	ledgers, warnings, err := gather(s, c, methodCosts, "queries", replyBytes, s.costsOf)
+	for _, ledger := range ledgers {
+		for i, list := range ledger.each() {
+			sums.each()[i].add(*list...)
+		}
+	}
+	return sums, warnings, err
+}
+
+func (s *server) costStatus(c *call) error {
 	limit := c.limit()
 	if limit == math.MaxInt {
 		limit = usualCosts
@@ -222,15 +232,9 @@ func (s *server) costStatus(c *call) error {
 	if c.err != nil {
 		return c.err
 	}
-	ledgers, warnings, err := gather(s, c, methodCosts, "queries", replyBytes, s.costsOf)
+	sums, warnings, err := s.allCosts(c)
 	if err != nil {
 		return err
-	}
-	var sums costTables
-	for _, ledger := range ledgers {
-		for i, list := range ledger.each() {
-			sums.each()[i].add(*list...)
-		}
 	}
 	return c.reply(func(e *encoder) { e.marshal(costliestOf(&sums, min(limit, mostCosts))) }, warnings, nil)
 }

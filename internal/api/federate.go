@@ -37,6 +37,7 @@ func (s *server) federate(c *call) error {
 			return query.Stats{}, err
 		}
 		l := plan.Lookup{Matchers: matchers, MinT: now.Add(-s.Lookback).UnixMilli(), MaxT: now.UnixMilli()}
+		s.noteRead(c, l)
 		read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 		if err != nil {
 			return query.Stats{}, err

@@ -56,6 +56,7 @@ func (s *server) remoteRead(c *call) error {
 			if q.Hints.GetFunc() == "series" { // Prometheus too sends only labels then.
 				results[i], err = s.readLabels(ctx, l, read, c.account)
 			} else {
+				s.noteRead(c, l)
 				results[i], err = root.Samples(ctx, l, read, c.account)
 			}
 			if stats = read.Stats(); err != nil {

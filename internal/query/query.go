@@ -47,6 +47,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/query/admit"
 	"github.com/fanoutdb/fanout/internal/query/cache"
 	"github.com/fanoutdb/fanout/internal/query/dispatch"
+	"github.com/fanoutdb/fanout/internal/query/readership"
 	"github.com/fanoutdb/fanout/internal/query/root"
 	"github.com/fanoutdb/fanout/internal/query/running"
 )
@@ -88,6 +89,8 @@ type Node struct {
 	*feed.Watcher
 	// Running has the queries that the node works on. Whoever takes a client's request adds it.
 	Running running.List
+	// Readership has the metrics that its queries have read.
+	Readership *readership.Log
 
 	config     Config
 	dispatcher *dispatch.Dispatcher
@@ -126,17 +129,18 @@ func New(config Config) *Node {
 	if config.Pool != nil {
 		stageMemory = config.Pool.Size() / 2
 	}
-	// Summaries, and the shards that selectors match, each have this much of the cache's memory. Summaries borrow the rest from the pool.
-	skippingBytes := min(config.CacheBytes/64, 16<<20)
+	// Summaries, the shards that selectors match, and the readership each have this much of the cache's memory. Summaries borrow the rest from the pool.
+	tableBytes := min(config.CacheBytes/64, 16<<20)
 	n := &Node{
 		asks:    lru.New[question, *atomic.Int64](questionsKept),
 		Watcher: feed.Watch(config.Name, config.MemoryPath, config.Topology, config.Peers, config.Now),
 		config:  config,
 		fuser:   root.NewFuser(config.Pool, config.Registerer),
 		skipper: root.NewSkipper(leastSkipping),
-		cache:   cache.New(config.CacheBytes-2*skippingBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
+		cache:   cache.New(config.CacheBytes-3*tableBytes, cmp.Or(config.Timeout, math.MaxInt64), config.Registerer),
 	}
-	n.ChargeSummaries(config.Pool, skippingBytes)
+	n.Readership = readership.New(time.Now(), tableBytes)
+	n.ChargeSummaries(config.Pool, tableBytes)
 	n.sharer = root.NewSharer(leastSharers, n.cache.Largest()/2, config.Registerer)
 	n.standing = newStanding(min(config.CacheBytes/32, standingBytes), config.Registerer)
 	n.repinned = promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
@@ -150,7 +154,7 @@ func New(config Config) *Node {
 	}, []string{"source"})
 	n.queue = admit.New(stageMemory, n.cache.Crowd, config.Registerer)
 	n.dispatcher = dispatch.New(dispatch.Config{
-		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout, FinderBytes: skippingBytes,
+		Scatterer: scatter.New(config.Peers, config.Registerer), Queue: n.queue, View: n.View, Summaries: n.Summaries, AwaitLayout: n.AwaitLayout, FinderBytes: tableBytes,
 	})
 	n.queue.PutOff, n.queue.ShortOfCores = n.putOff, config.ShortOfCores
 	n.keepTopology(config.Topology)
@@ -290,6 +294,9 @@ func (n *Node) Query(ctx context.Context, r Request, account *budget.Account) (_
 	p, err := n.Plan(r)
 	if err != nil {
 		return nil, err
+	}
+	if !r.Renewal {
+		n.Readership.Note(time.Now(), r.Tenants, p.AllSelectors())
 	}
 	result, err := n.evaluate(ctx, r, p, account)
 	if failure.KindOf(err) == failure.Declined {

@@ -58,7 +58,7 @@ var (
 	// showsOwn has the routes whose reply to askRoute has the name of its tenant.
 	showsOwn = []string{
 		"query", "query_range", "series", "labels", "label/{name}/values", "metadata", "/federate", "read",
-		"rules", "alerts", "status/tsdb", "status/costs", "status/ha", "status/tenants", "settings",
+		"rules", "alerts", "status/tsdb", "status/bill", "status/costs", "status/ha", "status/tenants", "settings",
 		"cardinality/label_names", "cardinality/label_values", "cardinality/active_series",
 		"/config/v1/rules", "/config/v1/rules/{namespace}", "/config/v1/rules/{namespace}/{group}",
 	}

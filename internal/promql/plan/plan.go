@@ -207,6 +207,25 @@ func (p *Plan) Selects() Lookup {
 	return l
 }
 
+// AllSelectors returns those whose samples the query may read, whether the shards or Prometheus's engine do that.
+func (p *Plan) AllSelectors() [][]*labels.Matcher {
+	all := p.Selects().Matchers
+	for _, n := range p.nodes {
+		if n.Kind == Raw || n.Calls("info") {
+			all = append(all, slices.DeleteFunc(parser.ExtractSelectors(n.Expr), func(m []*labels.Matcher) bool { return len(m) == 0 })...)
+			parser.Inspect(n.Expr, func(e parser.Node, _ []parser.Node) error {
+				if call, ok := e.(*parser.Call); ok && call.Func.Name == "info" {
+					all = append(all, targetInfo)
+				}
+				return nil
+			})
+		}
+	}
+	return all
+}
+
+var targetInfo = []*labels.Matcher{labels.MustNewMatcher(labels.MatchEqual, "__name__", "target_info")}
+
 // HasSubquery reports whether the query has a subquery anywhere.
 func (p *Plan) HasSubquery() bool { return p.Root.hasSubquery() }
 

@@ -10,6 +10,7 @@ import { hideView, showView } from "./lists/frame.js";
 import { hideQuery, showQuery } from "./query/query.js";
 import { askForTenant } from "./tenant.js";
 import { alerts } from "./views/alerts.js";
+import { bill } from "./views/bill.js";
 import { replicas, settings } from "./views/cluster.js";
 import { clients, dashboards, panels, queries, running } from "./views/costs.js";
 import { map } from "./views/map.js";
@@ -27,7 +28,7 @@ if (shared) askForTenant();
 const tabs = [
   { name: "Query", href: address("query"), views: [] },
   { name: "Rules and alerts", href: address("alerts"), views: [alerts, rules, groups] },
-  { name: "Usage", href: address("usage"), views: [...(shared ? [tenants] : []), queries, dashboards, panels, clients, running, metrics, jobs, labels] },
+  { name: "Usage", href: address("usage"), views: [...(shared ? [tenants] : []), queries, dashboards, panels, clients, running, metrics, jobs, labels, bill] },
   { name: "Cluster", href: address("cluster"), views: [map, replicas, settings] },
 ];
 

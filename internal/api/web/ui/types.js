@@ -27,6 +27,8 @@
  */
 /** @typedef {Record<"queries" | "clients" | "dashboards" | "panels", Cost[]>} Costs */
 /** @typedef {{path: string, query: string, client: string, user: string, tenant?: string, seconds: number, background?: boolean}} RunningQuery */
+/** @typedef {{name: string, series: number, lastRead?: number, cpuSeconds: number}} BilledMetric */
+/** @typedef {{series: number, cpuSeconds: number, since: number, unreadSeries: number, lastUnnamedRead?: number, metrics: BilledMetric[]}} Bill */
 /** @typedef {{name: string, activeSeries: number, samples: number, queries: number, cpuSeconds: number, refusals: Record<string, number>}} Tenant */
 /** @typedef {{name: string, value: number}} Count */
 /** @typedef {"seriesCountByMetricName" | "seriesCountByJob" | "labelValueCountByLabelName"} CountList */
