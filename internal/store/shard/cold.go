@@ -144,8 +144,9 @@ func (a *entryWriter) noteColdChanges() {
 }
 
 // deletedBefore is the bound for the DB. It deletes cold days only whole, since to reopen a part of one it would have to read it.
+// That goes for local days too, since shards find a day cold at different times, and must all keep the same hours.
 func (m *Machine) deletedBefore() int64 {
-	if c := m.cold.Load(); c != nil && m.expiry.deleted < c.Before {
+	if m.cold.Load() != nil {
 		return samples.FloorTo(m.expiry.deleted, samples.DayMillis)
 	}
 	return m.expiry.deleted

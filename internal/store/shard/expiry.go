@@ -46,7 +46,7 @@ type expiry struct {
 	claimed, confirmed int64
 
 	deleted int64 // samples before this time are deleted. It moves back with retention, which brings none of them back
-	// lacksBefore is the most that deleted has ever been. Query nodes compare it between shards: see feed.Unevenness.
+	// lacksBefore is the most that Machine.deletedBefore has ever been. Query nodes compare it between shards: see feed.Unevenness.
 	lacksBefore int64
 	// pending lists the samples that are hidden and not yet deleted, in rising order of both fields.
 	pending []hiddenRange
@@ -112,7 +112,7 @@ func (x *expiry) restartDay() {
 }
 
 func (x *expiry) deleteBefore(t int64) {
-	x.deleted, x.lacksBefore = max(x.deleted, t), max(x.lacksBefore, t)
+	x.deleted = max(x.deleted, t)
 	for len(x.pending) > 0 && x.pending[0].before <= t {
 		x.pending = x.pending[1:]
 	}

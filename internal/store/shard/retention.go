@@ -75,6 +75,7 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }
 
 func (m *Machine) expireSamples() {
+	m.expiry.lacksBefore = max(m.expiry.lacksBefore, m.deletedBefore())
 	m.limiter.beforeExpiry(m.deletedBefore())
 	if m.mayEndSeries(func() { m.db.Expire(m.expiry.hidden(), m.deletedBefore()) }) {
 		m.makeRoom()

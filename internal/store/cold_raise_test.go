@@ -47,3 +47,21 @@ func TestTheHoursOfAColdDayThatARaiseBringsBackHaveTheirLeader(t *testing.T) {
 		require.Equal(t, before, after)
 	})
 }
+
+// After a stop, the deciding shard deletes a day before it finds that cold, and the others hear of it only afterwards.
+func TestAllShardsKeepTheSameHoursOfADayThatExpiresAsItTurnsCold(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(1, 31, daysAgo(4), daysAgo(0), 24), true)
+		c.setTo(settings.RetentionName, 54*time.Hour)
+		c.setTo(settings.LocalRetentionName, 54*time.Hour)
+		c.passDays(2)
+		c.set(settings.RetentionName, 30)
+		answer, err := c.answer("count(count_over_time(requests[1h])) != 24", 6)
+		require.NoError(t, err)
+		require.Empty(t, answer, "each hour has all series of floats, or none")
+		for _, r := range c.Stores[0].Shards() {
+			require.Equal(t, daysAgo(4), r.Status().LacksBefore, "shard %d, by which query nodes find hours that only some shards have", r.ID)
+		}
+	})
+}
