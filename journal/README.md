@@ -413,6 +413,7 @@ Add a line here for each new entry; a test checks that.
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
 | [980](980-cut-shorter-retentions-out-of-shared-blocks.md) | Cut shorter retentions out of shared blocks |
 | [981](981-each-node-goes-by-its-own-file-but-for-retention.md) | Each node goes by its own file of overrides, but for retention |
+| [990](990-test-the-ways-of-dropping-history-together.md) | Test the ways of dropping history together |
 | [970](970-keep-cold-days-in-a-bucket-behind-stubs.md) | Keep cold days in a bucket, behind stubs |
 
 ## What the bugs taught
@@ -722,6 +723,7 @@ Most have [a test that is expected to fail](../test/known/README.md). Many were 
 | [BS3](bug-BS3-a-large-rule-file-waits-for-reads.md) | A large rule file that is edited waits for clients' reads (mended in part) |
 | [BV7](bug-BV7-a-peers-smaller-calls-are-not-reserved.md) | Whoever has a node's key can take another past its memory limit |
 | [BX1](bug-BX1-a-full-node-cannot-judge-a-message.md) | A full node cannot judge a message |
+| [CB1](bug-CB1-a-backfill-holds-up-the-purge-of-cold-days.md) | A backfill holds up the purge of cold days |
 | [DX2](bug-DX2-one-requests-series-count-together.md) | One request's new series counted together, whatever their times |
 | [E5](bug-E5-replay-a-mean-of-a-few-values.md) | A mean of a few values has Prometheus's last bit |
 | [FB1](bug-FB1-a-deletion-that-is-cut-short-leaves-metadata.md) | A deletion that is cut short leaves metadata |
