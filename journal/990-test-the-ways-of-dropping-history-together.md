@@ -11,7 +11,7 @@ The bucket was versitygw on loopback, behind a proxy that cut, delayed and damag
 
 | Promise | What was done |
 | --- | --- |
-| No sample inside its retention is lost or changed, and no expired or deleted one comes back | Six runs of 10 to 14 days, with two tenants, four retentions, HA takeovers, histograms and a rule. Between checks of every sample: kills, pauses, emptied disks, splits, backfills, deletions, and restores into an emptied bucket |
+| No sample inside its retention is lost or changed, and no expired or deleted one comes back | Six runs of 10 to 14 days, with two tenants, four retentions, HA takeovers, histograms and a rule. Between checks of every sample: kills, pauses, emptied disks, splits, backfills, deletions, and restores into an emptied bucket. A seventh, of 7 days, had 24 stores, a `FILESYSTEM` bucket and a retention from the file of overrides |
 | A raise or a restore revives nothing in part | The stores of one shard were restored from a backup that was days old, also from before a split, and others were recovered. Then all retentions were raised |
 | Thinned and cold days give the same bytes | Three HA senders with two spellings of `le`, and histograms with changing schemas, custom buckets, hints and stale markers, while stores were killed and emptied. One run began with 0.3.0, and one had the race detector |
 | 400 days read as before, and the disk stays level | 30 series at a time, each replaced every 10 days. Nine answers kept their bytes before, during and after the move, and for 10 more days. The stores' blocks and tables went from 7.0 MB to 2.7 MB, and then to 2.8 MB. Only the log grew, inside its first segment |
@@ -39,4 +39,4 @@ The bucket was versitygw on loopback, behind a proxy that cut, delayed and damag
 
 ## Not tried
 
-A bucket with TLS or a `FILESYSTEM` one, a full disk, a handover of cold or thinned series after a restore, a retention from the file of overrides, and any size beyond 6 million samples.
+A bucket with TLS, a full disk, a handover of cold or thinned series after a restore, and any size beyond 6 million samples.
