@@ -415,7 +415,7 @@ Add a line here for each new entry; a test checks that.
 | [981](981-each-node-goes-by-its-own-file-but-for-retention.md) | Each node goes by its own file of overrides, but for retention |
 | [990](990-test-the-ways-of-dropping-history-together.md) | Test the ways of dropping history together |
 | [991](991-audit-cold-nodes-and-narrow-reads-on-machines.md) | Audit cold nodes and narrow reads on separate machines |
-| [AE1](bug-AE1-one-moving-lead-fails-a-round-of-endings.md) | One moving lead fails a whole round of endings (open) |
+| [AE1](bug-AE1-one-moving-lead-fails-a-round-of-endings.md) | One moving lead fails a whole round of endings |
 | [970](970-keep-cold-days-in-a-bucket-behind-stubs.md) | Keep cold days in a bucket, behind stubs |
 
 ## What the bugs taught

@@ -13,12 +13,10 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // Each shard has a leader at some time after the deletion, but never all at once, as while leads keep moving in a large cluster.
-func TestKnownShardsMayHearOfADeletionOneAfterAnother(t *testing.T) {
-	var provisional bool
+func TestShardsMayHearOfADeletionOneAfterAnother(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, key := &placed{&loaded{Cluster: storetest.StartPlacing(t, 9, placement.Windows), t: t}}, pod("a", 1)
 		c.awaitReads()
@@ -36,10 +34,6 @@ func TestKnownShardsMayHearOfADeletionOneAfterAnother(t *testing.T) {
 		c.stopStores(6, 7, 8)
 		c.startOn(nil, highStores...)
 		time.Sleep(20 * time.Second)
-		provisional = c.ask(0, table, samples.PlacedOf(key).Hash).Provisional
-
-		c.startOn(nil, 6, 7, 8)
-		c.until("it promises", func() bool { return !c.ask(0, table, samples.PlacedOf(key).Hash).Provisional })
+		require.False(t, c.ask(0, table, samples.PlacedOf(key).Hash).Provisional)
 	})
-	known.Bug(t, "AE1", func(t known.T) { require.False(t, provisional) })
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
@@ -108,6 +109,9 @@ func (r *Replica) awaitTold(ctx context.Context) error {
 	return err
 }
 
+// The deciding shard asks a keeper again within the round, for so long. Among hundreds, some one is often changing its leader.
+const retellFor, retellPause = 10 * time.Second, 100 * time.Millisecond
+
 // tell has the keepers hear of the shard's endings.
 func (c *catcher) tell(ctx context.Context) error {
 	endedAt, telling, told := c.machine.lastEndings()
@@ -120,9 +124,14 @@ func (c *catcher) tell(ctx context.Context) error {
 		}
 	}
 	c.own.telling = max(telling, endedAt)
+	giveUp := time.Now().Add(retellFor)
 	tell := func(shard int) error {
-		_, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Tell{}})
-		return err
+		for {
+			_, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Tell{}})
+			if err == nil || c.ID != settings.DecidingShard || time.Now().After(giveUp) || !c.group.Status().Leader || !sleep.For(ctx, retellPause) {
+				return err
+			}
+		}
 	}
 	for _, b := range c.began.owned.Births { // The disks may go back to before the split, and only the parent would then ask.
 		if b.Child == c.ID && told < b.Index {
