@@ -126,11 +126,6 @@ var Fields = []Field{
 		in: func(s *Settings) *int64 { return (*int64)(&s.Retention) },
 	},
 	{
-		Name: LocalRetentionName, Help: "Days that are older than this are kept only in the stores' bucket; 0 for none.",
-		isDuration: true,
-		in:         func(s *Settings) *int64 { return (*int64)(&s.LocalRetention) },
-	},
-	{
 		// The default is what a Prometheus that is cut off can buffer.
 		Name: "late-window", Help: "How late remote write may bring a sample; older history is sealed.",
 		Default: int64(2 * time.Hour), least: int64(MinLateWindow), isDuration: true,
@@ -169,6 +164,11 @@ var Fields = []Field{
 		Name: HAHistoryName, Help: "What is kept of HA standbys' sealed samples: 'thin' drops those that the leader's stand for, and 'all' keeps them, in twice the disk.",
 		Default: Thin, choices: []string{Thin: "thin", KeepAll: "all"},
 		in: func(s *Settings) *int64 { return &s.HAHistory },
+	},
+	{
+		Name: LocalRetentionName, Help: "Days that are older than this are kept only in the stores' bucket; 0 for none.",
+		isDuration: true,
+		in:         func(s *Settings) *int64 { return (*int64)(&s.LocalRetention) },
 	},
 }
 
