@@ -408,6 +408,7 @@ Add a line here for each new entry; a test checks that.
 | [902](902-the-charts-budgets-follow-the-shards.md) | The chart's disruption budgets follow the shards |
 | [903](903-every-row-at-full-size.md) | The target's rows at full size, with windows |
 | [904](904-a-bill-with-unread-metrics.md) | The bill counts reads on the query nodes |
+| [905](905-beside-0-3-0-with-windows-on.md) | Beside 0.3.0, with windows as the default |
 | [806](806-the-words-of-a-bad-file.md) | The words of a bad file delay other texts |
 | [807](807-texts-that-exchange-rules-change-together.md) | Texts that exchange rules change together |
 | [800](800-trying-to-break-the-fixes.md) | Trying to break the fixes of rules, deletions and costs |
