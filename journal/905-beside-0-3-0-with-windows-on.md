@@ -18,3 +18,13 @@ The earlier runs were of `aab53bcf`, without windows, with seeds 9120 to 9122.
 | A store's anonymous memory with pairs, MiB | 387, 442, 393 | 562, 615, 572 |
 
 The flagship took 0.85 of 0.3.0's CPU then, and 1.36, 0.82 and 1.09 now, seed by seed. It is timed beside two clusters that take writes, and its runs spread widely. We have not found whether windows cost it anything.
+
+## `day` on 300 stores
+
+The earlier runs were of `6e3f12b2`, with seeds 9110 to 9112, on a calmer host. 0.3.0 failed 86, 78 and 78% of the dashboards' queries, and that build 64, 61 and 68%, with 30 to 37% of its rules and a p99 of writes over 21 s.
+
+Now no rule fails, and the dashboards fail 59, 31 and 4%. The best run is the one from which the host took nothing, but the seeds differ too. The runs do not separate the stores' lower priority from the other changes. `people` was not run again.
+
+## Thinning on 2,000 seeds
+
+`store.TestStoresEqualTheModelOfHAGroups` passed seeds 5,100,000 to 5,101,999 on `f75f8b1c`.
