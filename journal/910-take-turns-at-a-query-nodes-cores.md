@@ -48,3 +48,8 @@ A node that is stopped for longer than a panel may take, again and again, theref
 A quicker lab balancer. A cut's first seconds have a p99 of 1.8 s since it needs two checks of 1 s to drop a silent query node, and no other node knows of the requests that wait there. That is already quicker than the chart's own probe.
 
 A 503 before the body is read. A body that waits holds a tenth of what it will when decoded, and a refusal would hold the seal back and have the sender send it again.
+
+## What is left of the pause
+
+On `f75f8b1c`, `pause-query` with the race detector passed seven runs of seven on four cores, which is what CI gives it. The slowest write took 0.6 to 2.3 s, against a limit of 5.
+Its one run on three cores failed as before, with writes of 5.3 to 5.6 s. They ended only when the pile of reads did, though no batch that was logged as slow took over 0.9 s then. So they waited on the query node, and we have not found where.
