@@ -12,7 +12,7 @@ etcd's library panics when a follower has less than its leader remembers.
 ## Options
 
 Each row is the finished code with a few lines changed, run for seeds 1 to 100 of the simulation in
-[testing.md](../docs/testing.md), at 4ae0d86. A failing seed is counted under the first thing that went wrong.
+[testing.md](../docs/internals/testing.md), at 4ae0d86. A failing seed is counted under the first thing that went wrong.
 
 | Option | Seeds that fail | How |
 | --- | --- | --- |

@@ -8,7 +8,7 @@
 
 All figures are from `standin` (300 stores of 256 MiB, two query nodes of 1 GiB) on one 32-core machine, over loopback,
 with no writes and with some other work on the machine. Those without a command are logged by `TestBounded`
-([how to run it](../docs/testing.md#budgets-and-large-queries)).
+([how to run it](../docs/internals/testing.md#budgets-and-large-queries)).
 
 ## Options
 

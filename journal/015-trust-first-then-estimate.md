@@ -20,7 +20,7 @@ cannot each pay a second round to a hundred stores.
 | **An allowance in each fragment; estimate when a shard exceeds it** | a few bytes | a failed try, then one round |
 
 On `standin` with 256 MiB a store and 1 GiB a query node, on one shared 32-core machine, at 903ba98, one run of
-[`TestBounded`](../docs/testing.md#budgets-and-large-queries):
+[`TestBounded`](../docs/internals/testing.md#budgets-and-large-queries):
 
 | Query | Refused in | By |
 | --- | --- | --- |

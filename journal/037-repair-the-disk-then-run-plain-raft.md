@@ -32,7 +32,7 @@ For a restart beside a dead store:
 
 ## Choice
 
-[replication.md](../docs/replication.md) has the protocol, its invariants and what it costs in other sequences of faults. The main cost is that a shard with two voters
+[replication.md](../docs/internals/replication.md) has the protocol, its invariants and what it costs in other sequences of faults. The main cost is that a shard with two voters
 needs both. If one of them dies just before the third returns, plain Raft would go on and Fanout waits, for that store or for `fanout recover`. So a voter is
 demoted as late as the promise of 30 s allows, and gets its vote back as soon as it is heard: within 190 ms, in the worst of 10 simulated seeds.
 

@@ -18,7 +18,7 @@ Each of the two bugs that lost writes showed in one seed of the simulation in th
 
 A core is a function of its disk and its events, so the search never copies one. It remembers where each event led from each state, and replays a path to try a new event.
 States are compared by a 64-bit digest of every field, Raft's own included. A fault is a restart of any store, with its own disk, an empty one or one of two old ones, or any split
-of the network in two. The invariants of [replication.md](../docs/replication.md) are checked after every event.
+of the network in two. The invariants of [replication.md](../docs/internals/replication.md) are checked after every event.
 
 A bound gives the restarts, the splits, how many of those may strike while messages are in flight, and how a run ends. With `heal` the shard must be whole again. With
 `join` the run stops once the restarted store has polled, and that store also meets every further split. At `b09fb7b`, **14,740,440 states showed no violation**:

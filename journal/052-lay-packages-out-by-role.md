@@ -28,7 +28,7 @@ None of this is about speed, so the options were compared by reading, and only t
 
 The last of each. `eval` became `query/root`, `query/shuffle`, `store/scan`, `promql/operator` and `promql/upstream`, of which only the last
 touches the internals of Prometheus's engine. [test/layers](../test/layers/layers_test.go) holds the direction of imports, and fails if a package is
-missing from the map in the docs. [The glossary](../docs/glossary.md) maps the old words to the new.
+missing from the map in the docs. [The glossary](../docs/internals/glossary.md) maps the old words to the new.
 
 *Seal*, *demand* and *vouch* stay although the field has other words, since users meet them in a header and in errors.
 

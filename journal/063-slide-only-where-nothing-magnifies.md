@@ -29,7 +29,7 @@ Nanoseconds a point for a counter that uses the whole mantissa, from
 
 ## Choice
 
-A call gets Prometheus's bits unless every operator above it is on a short list ([docs/pushdown.md](../docs/pushdown.md#long-windows)). The mark depends on the
+A call gets Prometheus's bits unless every operator above it is on a short list ([docs/pushdown.md](../docs/internals/pushdown.md#long-windows)). The mark depends on the
 query's text alone, so a query always gives the same bytes. It is part of the fragment, of the cache's key, and of what makes two selectors equal in a shared pass.
 
 Two functions need no mark. A mean of whole numbers comes from prefix sums, which are exact. And `sum_over_time` now slides only where the

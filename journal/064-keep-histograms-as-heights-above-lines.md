@@ -25,7 +25,7 @@ with 16 bytes for a block's entry. *Weighed* is the figure of `fanout-lab cost -
 
 A run is a table of up to 129 histograms of one schema, with a column for each bucket that any of them has. It ends at a reset, so a rate reads
 two rows. It does not end where a bucket appears, which clients do dozens of times after each restart; a short list gives each row its own spans back.
-[formats.md](../docs/formats.md) draws it.
+[formats.md](../docs/internals/formats.md) draws it.
 
 Any row is read from itself and two key rows, with no state, and its bits lie together. So AVX-512 reads eight buckets at once, with one byte
 permutation for each of the three rows. Other processors take a plain loop; there is no AVX2 version.

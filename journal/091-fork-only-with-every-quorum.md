@@ -24,7 +24,7 @@ Only the chosen ones were built, so the tables have reasons and no numbers.
 
 ## Choice
 
-The last of each; [replication.md](../docs/replication.md#a-shard-has-one-history) has the rules. Both end in the same kind of fork, so a fork's term is the one identity of a history.
+The last of each; [replication.md](../internal/replica/HISTORY.md#a-shard-has-one-history) has the rules. Both end in the same kind of fork, so a fork's term is the one identity of a history.
 This replaces "restore as an old disk" in [088](088-back-up-files-and-restore-an-old-disk.md). `fanout recover` now needs its store to be running, and waits for the outcome.
 
 The search of [039](039-search-every-placement-of-faults.md) now deals both commands, and a backup of another history as a fifth kind of disk. It refutes:

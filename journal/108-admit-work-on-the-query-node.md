@@ -45,7 +45,7 @@ refused 3 or 4 of those panels, and a surge of such queries had no goodput at al
 
 ## Choice
 
-[architecture.md](../docs/architecture.md#overload) has the rules. Four things in them took some finding.
+[architecture.md](../docs/internals/architecture.md#overload) has the rules. Four things in them took some finding.
 
 **The delay is measured on the query node,** as a reply's time less the time that its store says it worked. A store's own queue would miss the sockets' and the kernel's, and small
 fragments run where they arrive, so for them there is no other.

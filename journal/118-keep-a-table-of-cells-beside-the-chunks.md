@@ -38,7 +38,7 @@ From a cold page cache, one run each: the flagship reads 516 MB where it read 2,
 ## Choice
 
 A table has values, and not rises, so a window of any width is two loads. It ends at a reset or a long gap, just as it does at midnight. So one function, which puts a window
-together from several tables and the chunks after them, serves resets, births, deaths and the newest hours, and no chunk is opened for them. [The format](../docs/formats.md) has the rest.
+together from several tables and the chunks after them, serves resets, births, deaths and the newest hours, and no chunk is opened for them. [The format](../docs/internals/formats.md) has the rest.
 
 A failed scrape inside a cell costs nothing. The count of samples only decides whether an edge is over 1.1 gaps from its sample, so an upper bound nearly always gives the same bits.
 

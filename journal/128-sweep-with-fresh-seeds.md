@@ -28,13 +28,13 @@ late windows, with `--hold 35s` and seeds from 24000 to 24197: 95 million sample
 | --- | --- | --- |
 | as released | 66 | none |
 | as released, `--herd 600` | 66 | none |
-| [tiny](../docs/testing.md#the-tiny-build), `--herd 600` | 66 | none |
+| [tiny](../docs/internals/testing.md#the-tiny-build), `--herd 600` | 66 | none |
 | both builds, with half of all reads strong, under `laggard` and three faults that were not kept: a quorum lost again and again, a leader's log damaged beside a restart, and `fanout recover` | 8 | none |
 
 In the released build the slowest unexcused answer took 2.1 s, the slowest write 4.0 s, and the slowest 503 for a lost shard 1.5 s. A starved cluster can
 [take longer](008-hedge-on-silence.md#what-it-costs). In an earlier sweep `lossy-zone` once held a write for 5.03 s; its likely cause is [mended](essay-slow-leaders.md#a-loop-that-hangs-cannot-report-it).
 
-Two sweeps before it, with three runs on each machine, were cut short by bugs that [the simulation](../docs/testing.md#replication) found. At `04b06ec` none of 157 runs failed. At `a08a638` **one of 93
+Two sweeps before it, with three runs on each machine, were cut short by bugs that [the simulation](../docs/internals/testing.md#replication) found. At `04b06ec` none of 157 runs failed. At `a08a638` **one of 93
 did:** in `flicker`, seed 23158, on the tiny build, 110 queries took over 10 s. The host was taking half of that machine's CPU, which is the likely cause; nothing was changed for it.
 That seed passed at `0a00e09`, and so did `two-down`, seed 13125, which had failed at `bab1f6a`. Neither pass proves much, since a seed does not repeat the scheduler.
 

@@ -17,7 +17,7 @@ at 100 to 150 queries a second. The [earlier mend](bug-Q9-parts-of-one-age.md) e
 
 ## Choice
 
-[The architecture](../docs/architecture.md#pins) describes it. Each figure is from three runs in turn with release 0.1.0, on three cores of a machine whose other cores were overloaded.
+[The architecture](../docs/internals/architecture.md#pins) describes it. Each figure is from three runs in turn with release 0.1.0, on three cores of a machine whose other cores were overloaded.
 The benchmarks are therefore noisy.
 
 | | 0.1.0 | Pinned |

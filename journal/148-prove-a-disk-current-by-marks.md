@@ -21,7 +21,7 @@ The others were rejected by argument, but for the second, which is a planted fla
 
 ## Choice
 
-[replication.md](../docs/replication.md) has the argument. A replica that is spared the poll copies nothing. The silent store may be a later leader that counts on its log, and a repair from the third could overwrite that.
+[replication.md](../docs/internals/replication.md) has the argument. A replica that is spared the poll copies nothing. The silent store may be a later leader that counts on its log, and a repair from the third could overwrite that.
 
 | After the restart, beside a store that died 5 s before | Back in |
 | --- | --- |

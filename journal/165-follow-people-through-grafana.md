@@ -13,7 +13,7 @@ That says little about people who zoom and change variables. We needed a measure
 | Replay public dashboards | Real shapes, but their metrics are not in the fleet, and their text is not ours | surveyed only |
 | Simulate people on pages drawn from the survey's shares | Related views, with Grafana's steps and windows | **chosen** |
 
-The survey counted 8,425 queries in 357 dashboard files, from the three repositories that [workload.md](../docs/workload.md) names.
+The survey counted 8,425 queries in 357 dashboard files, from the three repositories that [workload.md](../docs/internals/workload.md) names.
 Beside the shares on that page: 41% use `$__rate_interval` and 6% a fixed window; 5% use `irate`, 7% `increase`, 4% an offset and 4% a subquery.
 The median page sends 16 queries and has three variables. 7% of pages repeat a row or a panel.
 

@@ -18,7 +18,7 @@ So it cannot show what a change costs a real store, and `full` needs 70 machines
 `f3fbc21`, with only the lab's commits added, ran in turn with a build that has this release's first fixes. The machine was an otherwise idle AMD EPYC of 32 cores.
 Each run had fresh seeds, 600 queries and 417 rules a second, and all writes. None of 584 checked answers was wrong.
 
-`week` used the short command in [workload.md](../docs/workload.md#set-ups). No measured request failed. Times are in milliseconds.
+`week` used the short command in [workload.md](../docs/internals/workload.md#set-ups). No measured request failed. Times are in milliseconds.
 
 | Build | p99 | p99 as the zone returns | Rules' p99 | Slowest new fleet-wide week | Writes' p99 | Stores' cores |
 | --- | --- | --- | --- | --- | --- | --- |

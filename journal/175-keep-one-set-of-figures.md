@@ -7,7 +7,7 @@ A reader could not tell which figure described the product. Most of the commits 
 
 ## Choice
 
-That page now has one set of figures, and [workload.md](../docs/workload.md) has the method. Deleting the earlier runs would have lost the bad ones,
+That page now has one set of figures, and [workload.md](../docs/internals/workload.md) has the method. Deleting the earlier runs would have lost the bad ones,
 so they follow here as they were written, with their reports in [175-runs](175-runs). All are of builds before release 0.1.0.
 "Now" means the build that a section names. `baseline` is the [first working version](004-the-baseline.md). Some flags have changed since.
 

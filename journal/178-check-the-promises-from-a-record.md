@@ -7,7 +7,7 @@ The list was frozen until release 0.1.0: a promise could be met or reported as b
 
 **Choice.** Since 0.2.0, [promises.md](../docs/promises.md) states today's promises under the same numbers, and [the fault model](../docs/fault-model.md) says where they end. The frozen list had no such boundary, so it
 counted a second `fanout init` or two bad disks as a breach, and told a newcomer that 38 of 68 promises were broken. The verdicts and the sweeps behind them are kept below. **They describe 0.1.0 and the commits before it.**
-Ids such as D2 are bugs, which [the essays](README.md#what-the-bugs-taught) cover.
+Ids such as D2 are bugs, which [the essays](README.md) cover.
 
 ## The verdicts
 
@@ -25,7 +25,7 @@ judged afterwards, by auditors who wrote none of the system. Not tried: real pow
 | Source | What it did |
 | --- | --- |
 | *O* and *R*, two recorders outside this repository, and *L*, `fanout-lab faults` | At `b2dd656`, 46 runs, with 504,343 answers and 12,347,394 acknowledged samples, under kills, pauses, cuts, slow syncs, old and empty disks and hostile requests |
-| *F*, [`fanout-lab faults`](../docs/testing.md#the-fault-checker) | At `1d52760`, all 67 faults once: 645,732 answers and 11,073,749 acknowledged samples. None was lost. `ha-churn` failed (CY6), and on cores that compilers shared, a few runs were late (P21, P22, P26, P37). Ids in these rows that no fault showed are known issues, each by its own test |
+| *F*, [`fanout-lab faults`](../docs/internals/testing.md#the-fault-checker) | At `1d52760`, all 67 faults once: 645,732 answers and 11,073,749 acknowledged samples. None was lost. `ha-churn` failed (CY6), and on cores that compilers shared, a few runs were late (P21, P22, P26, P37). Ids in these rows that no fault showed are known issues, each by its own test |
 | *M*, mixes, by its judge and a recorder outside this repository | At `04dd5a5`, 16 runs (seeds from 10000): 382,423 answers and 4,749,300 acknowledged samples. None was lost. In 13, 467 faults overlapped, in one zone or anywhere, while stores were added or retired 60 times and a real Prometheus wrote; some had backups, rules or flipped bits too. Writes went by remote write 1.0 and 2.0 and OTLP; reads also by remote read, of both kinds, and `/federate`. Four ran over TLS. Three more passed at `8b6e99c` |
 | *N*, mixes again, beside a second recorder with its own judge | At `aed9d09`, 22 mixes and 15 single faults (seeds from 15001): 637,117 answers and 8,923,747 acknowledged samples. None was lost. The mixes had about 800 faults and 70 moves. New in them: surges (7 runs), vmagent (9), and failing reads, syncs, writes, renames and opens (12). Six ran over TLS. Of four more at `a168934`, one showed CM1, and then CM2. Wherever a row says that it held in *M*, it held in *N* too, but for those |
 | *B*, the scripts that first showed the bugs | At `04dd5a5`, all 130. Only B15's showed its bug, on shared cores (CX8). Four cannot run on today's formats and refusals, and adapted copies showed nothing. But the known issues are other cases of some. A row that rests on *B* alone says only that its old cases are gone |

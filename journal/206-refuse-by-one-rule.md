@@ -36,7 +36,7 @@ On real processes this change alone took the failed rules from 52 and 59% to 6 a
 
 ## Choice
 
-[architecture.md](../docs/architecture.md#overload) has the rule. What took finding:
+[architecture.md](../docs/internals/architecture.md#overload) has the rule. What took finding:
 
 - **The stores' delay is the estimate that query nodes share.** The heaviest window cannot close below one, so a long delay there means that other nodes' reads fill the stores. It counts as an overload, before any refusal. That mended B20 in part.
 - **A late refusal is blamed on the queue that delayed it.** This replaces the count of requests that had gone from the light queue to a heavy one. It acts a little later, which is the 2 to 3% above.

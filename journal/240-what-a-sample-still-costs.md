@@ -3,7 +3,7 @@
 ## The aim and the result
 
 The aim was 1.5 µs a sample for three copies, 15 bytes to disk for each copy, and new series four times as fast. The roofline is about 0.5 µs.
-[The benchmarks](../docs/benchmarks.md#writes) have the result of entries [236](236-read-labels-only-when-a-write-needs-them.md) to
+[The benchmarks](1070-the-figures-before-0-4-0.md#writes) have the result of entries [236](236-read-labels-only-when-a-write-needs-them.md) to
 [239](239-wait-for-a-burst-of-new-series.md). CPU and new series miss. The bytes hold on a new cluster. With 100 minutes of history they were 18 to 21, and a
 day's long merges and cell files add more.
 

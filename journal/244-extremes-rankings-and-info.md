@@ -19,7 +19,7 @@ A ranking still sends each cell by itself. Runs of one series would be far small
 ## What is left to Prometheus's engine
 
 We meant to run it on all cores, by cutting its range into parts. But the planner leaves an expression to the engine only in corners where the answer follows from how the engine
-walks the whole tree ([pushdown.md](../docs/pushdown.md)), and such a node is not divisible by steps. We did not try to prove single corners safe.
+walks the whole tree ([pushdown.md](../docs/internals/pushdown.md)), and such a node is not divisible by steps. We did not try to prove single corners safe.
 
 The one such shape that `fanout-lab cost` had, and that a dashboard would use, was `info(x offset 1h)`. It fetched every raw sample, and took 622 ms against 81 in Prometheus's engine alone.
 The planner now works out the offset at which `info` selects its series, and runs it like any other `info`. Its new cost was not measured. `info` over an `@` is still the engine's, on one core.

@@ -1,7 +1,7 @@
 # Measure the slice against the target
 
 The changes since `cc5c3ae` had each been timed alone. This entry has twelve runs on `slice` that measure them together. None was repeated or left out.
-[The benchmarks](../docs/benchmarks.md#dashboards-on-75-million-series) have the commands, the target's rows, and the ways in which the runs were light.
+[The benchmarks](1070-the-figures-before-0-4-0.md#dashboards-on-75-million-series) have the commands, the target's rows, and the ways in which the runs were light.
 
 ## The choice of runs
 

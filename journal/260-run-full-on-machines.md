@@ -46,7 +46,7 @@ Each was measured on a few cores or in a model. Do writes now keep their time on
 ## The second run
 
 The build was `08eec29f`, on other machines of the same kind, with the same fleet. The cold run and `day` had the first run's request seeds.
-The runs were not in turn, and each was made once, so small differences mean nothing. [The benchmarks](../docs/benchmarks.md#150-million-series) have the rows.
+The runs were not in turn, and each was made once, so small differences mean nothing. [The benchmarks](1070-the-figures-before-0-4-0.md#150-million-series) have the rows.
 
 | | `f3fbc21`, not aged | First run | Second run |
 | --- | --- | --- | --- |

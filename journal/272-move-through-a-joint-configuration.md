@@ -20,7 +20,7 @@ The first run of the fault `growth` had writes wait 7.5 s, with only one zone hu
 | **A joint configuration** | The library has it. The two voters of the other zones are a majority of both sides. All 36 cases pass |
 
 Only the last was built. It needs no new field: a configuration is joint if its outgoing store still votes. Every quorum still has two stores, and a poll still asks all four, which is what
-[the invariants](../docs/replication.md#the-invariants) need. Five places that counted a majority now ask `configuration.hasQuorum`.
+[the invariants](../docs/internals/replication.md#the-invariants) need. Five places that counted a majority now ask `configuration.hasQuorum`.
 
 The library refuses to end a joint configuration by the old kind of entry. Its check can be turned off, but the same check keeps two changes from being under way at once. So that one entry is of the newer kind.
 

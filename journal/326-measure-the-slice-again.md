@@ -3,7 +3,7 @@
 Tenants, splits and the work on scans, rules and writes had not been measured together on `slice` with the flags of [252](252-measure-the-slice-against-the-target.md).
 We planned three pairs of `e724a04` and `08eec29` for each mix, and had time for the runs below. **Single runs prove no gain.** None was repeated or left out.
 
-Times are in ms. [The benchmarks](../docs/benchmarks.md#dashboards-on-75-million-series) have the commands. Run 3 was meant for the new build, and got the old one by a slip in our script.
+Times are in ms. [The benchmarks](1070-the-figures-before-0-4-0.md#dashboards-on-75-million-series) have the commands. Run 3 was meant for the new build, and got the old one by a slip in our script.
 Run 5 then gave its seed to the new build, on another machine of the same kind.
 
 | Run | Seed | p50 | p99 | Worst 10 s | 429s; timeouts | Rules | Writes | Reached stores | Hedges | Stolen cores | Checked; wrong |

@@ -7,7 +7,7 @@
 
 ## Three clusters
 
-[The benchmarks](../docs/benchmarks.md#150-million-series) have the set-up, and the third cluster's runs. We could not choose the machines, and each cluster had others. No run was repeated, so none of this compares builds.
+[The benchmarks](1070-the-figures-before-0-4-0.md#150-million-series) have the set-up, and the third cluster's runs. We could not choose the machines, and each cluster had others. No run was repeated, so none of this compares builds.
 
 | Cluster | Run | Dashboards | Rules' p99 | Writes' p99 | Senders behind |
 | --- | --- | --- | --- | --- | --- |

@@ -19,7 +19,7 @@ A store that forgets a log draws a new incarnation, and so drops every message t
 | **That, and a leader repeats its call at each tick of a handover** | 0 of 100 | 0.58 s |
 | An incarnation for each shard (not tried) | | |
 
-The last would remove the cause, but changes what [the invariants](../docs/replication.md#the-invariants) rest on. The two that we chose only decide when Raft campaigns.
+The last would remove the cause, but changes what [the invariants](../docs/internals/replication.md#the-invariants) rest on. The two that we chose only decide when Raft campaigns.
 They cost one small message a tick while a handover lasts. `TestAHandoverSoonEndsThoughItsTargetDeletesAnotherReplica` fails without either.
 
 ## Wrong guesses

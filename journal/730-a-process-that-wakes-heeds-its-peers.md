@@ -22,7 +22,7 @@ Only the chosen ones were built. The others were rejected by argument.
 
 ## Choice
 
-[replication.md](../docs/replication.md#a-machine-that-wakes-out-of-date) has the rule. It adds four protobuf fields that 0.3.0 ignores, so it needs no cluster version. A store of 0.3.0 sends the count too, but no serial.
+[replication.md](../internal/replica/HISTORY.md#a-machine-that-wakes-out-of-date) has the rule. It adds four protobuf fields that 0.3.0 ignores, so it needs no cluster version. A store of 0.3.0 sends the count too, but no serial.
 
 | Test | Runs that fail without the rule | With it |
 | --- | --- | --- |

@@ -21,7 +21,7 @@ Query nodes had two gaps of the same kind. One that was killed forgot its last s
 
 ## Choice
 
-[replication.md](../docs/replication.md#two-old-disks) has the rule. A store keeps each shard's last mark through repairs and restarts, and after the shard has left. It also takes the marks of a folder that a copy has replaced, as evidence against the copy.
+[replication.md](../internal/replica/HISTORY.md#two-old-disks) has the rule. A store keeps each shard's last mark through repairs and restarts, and after the shard has left. It also takes the marks of a folder that a copy has replaced, as evidence against the copy.
 On real processes, two copied folders beside a store that had lagged, and a query node with an empty folder, gave 503 until one latest folder was back. With the stores' marks gone, a query node that was killed right after a write refused the shard.
 
 A new query node needs a second store, or another query node, for a history that an operator began. A child's history is not its root either, so a split is told from a fork by the number of ancestors.

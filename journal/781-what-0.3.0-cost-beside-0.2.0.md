@@ -7,7 +7,7 @@ These are three runs each on `medium`, in turn. The later build is `8b88a392`. N
 
 | | 0.2.0 | Later |
 | --- | --- | --- |
-| [The flagship's](../docs/benchmarks.md#uncached-queries) CPU, ms | 881, 764, 996 | 879, 793, 789 |
+| [The flagship's](1070-the-figures-before-0-4-0.md#uncached-queries) CPU, ms | 881, 764, 996 | 879, 793, 789 |
 | `week` with a zone paused: dashboards' p99, ms | 15.7, 13.8, 14.4 | 14.5, 13.8, 15.1 |
 | Its rules' p99, ms | 10.6, 7.7, 8.8 | 8.9, 9.2, 10.6 |
 | CPU for a written sample, µs | 3.54, 3.68, 3.37 | 3.44, 3.31, 3.73 |

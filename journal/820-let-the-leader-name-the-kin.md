@@ -49,3 +49,9 @@ A series stores no place. A split takes the oldest generation that falls into th
 ## Wrong guesses
 
 We first let a sender with a shorter row create a series beside its kin. The protocol's model showed that such a batch can miss a tombstone in a later generation. Now it creates nothing.
+
+## The model's writer lacked a rule
+
+`TestKinStayOnOneShardAmongRacingWritersSplitsAndDeletions` failed now and then, since it walked a map and so did not replay. With other seeds it put kin on both halves of a split in 26 of 466 runs.
+A writer had been told "no" by a shard that had both of a series' candidates. Another began kin there, and the split gave those to the older candidate, while the first writer went on to the newer.
+A query node cannot do that, since its `route.Permit` ends when the shard that it is for splits. The model's writer now has that rule: those 26 seeds pass, as did all of a second run of about 390.

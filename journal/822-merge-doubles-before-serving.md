@@ -26,7 +26,7 @@ Only the last was built.
 
 ## Choice
 
-[The docs](../docs/replication.md#placement-after-going-back) have the steps. The epoch mends 3 to 5, and the merge 1 and 2. The model of the query nodes' protocol came to the same epoch by itself.
+[The docs](../internal/store/shard/PLACEMENT.md#placement-after-going-back) have the steps. The epoch mends 3 to 5, and the merge 1 and 2. The model of the query nodes' protocol came to the same epoch by itself.
 
 **The shard that has gone back gives, and the other takes.** The giver serves nobody, so its series stand still, while the taker may be in use. When both have gone back, each might give to the other and then drop all.
 So the entry that drops is void if the shard has taken any record since it read its series. An order by shard number only spares them the retries.

@@ -28,7 +28,7 @@ Only the last row of each table was built. The others were rejected by reasoning
 
 ## Choice
 
-[docs/skipping.md](../docs/skipping.md) has the rule. A pin carries the summaries that cover it, so there is one place that skips, `dispatch.Read.Asked`, and no kind of read is special.
+[docs/skipping.md](../docs/internals/skipping.md) has the rule. A pin carries the summaries that cover it, so there is one place that skips, `dispatch.Read.Asked`, and no kind of read is special.
 
 A summary shrinks only by a review of all series. That takes 100 to 114 ns a series (`BenchmarkReview`, on a busy AMD EPYC), once an hour, at a quarter of a core.
 

@@ -42,7 +42,7 @@ At a fifth of that rate, with a zone paused, nothing failed, and none of 125 che
 
 ## Choice
 
-The rows in bold, and caps as in [docs/skipping.md](../docs/skipping.md#uneven-shards). Nothing is narrow in a cluster of under 24 shards.
+The rows in bold, and caps as in [docs/skipping.md](../docs/internals/skipping.md#uneven-shards). Nothing is narrow in a cluster of under 24 shards.
 
 - Wide fragments still read a crowded window's stores, and so take as long as its queue's target of 250 to 800 ms.
 - In a broad overload a store may have four times as many heavy fragments as before, since no window closes below one.

@@ -18,7 +18,7 @@ A pause cost about 400 ms: 50 until the query node pinged, 40 for that ping, 200
 
 ## Choice
 
-[The docs](../docs/replication.md#replacing-a-leader) have the rule. The read index is there because the transport answers pings whatever the event loop does. It is the one message of Raft's that makes a leader answer at once.
+[The docs](../docs/internals/replication.md#replacing-a-leader) have the rule. The read index is there because the transport answers pings whatever the event loop does. It is the one message of Raft's that makes a leader answer at once.
 
 A follower cannot tell a paused leader from one that waits for a core. It goes by its own load instead, since all replicas apply the same entries: twice its longest recent job or late tick is added to its patience.
 With 21 stores on five full cores, 12 s of new series as fast as they were taken caused no election, with either build. They took 1,141 requests, against 1,068 before.

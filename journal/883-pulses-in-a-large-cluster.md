@@ -1,7 +1,7 @@
 # 883: How pulses could stop reaching every shard (not built)
 
 **Problem.** [Every shard gets every pulse](710-every-shard-gets-every-pulse.md), and a request waits for all. Placement keeps a job on few shards, but its HA sender still writes to every one.
-This entry is reasoned. Nothing in it was built or measured.
+This entry is reasoned, and nothing in it was built. [1033](1033-pulses-cost-a-store-no-more-in-a-large-cluster.md) measured the cost.
 
 **What grows.** A query node sends a sender's pulse once, and a shard's queue puts the parts of many requests into one batch. So entries do not grow with requests, and each shard takes at most one pulse a second for each sender and query node.
 But no shard is ever idle, each keeps every group's ledger, and a write is as slow as the slowest shard of the cluster, and fails with any one.

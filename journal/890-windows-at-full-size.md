@@ -58,7 +58,7 @@ We expected the p99 to fall with the calls. But 94% of the dashboards' queries a
 
 [932](932-make-windows-the-default.md) has since changed it.
 
-Windows are the better design on [300 stores of one machine](../docs/benchmarks.md#with-windows-on-300-stores), and [an audit](895-audit-windows-on-machines.md) found no wrong answer with them. Two checks are missing: the whole fault suite with windows, and query nodes that restart under the full load.
+Windows are the better design on [300 stores of one machine](1070-the-figures-before-0-4-0.md#with-windows-on-300-stores), and [an audit](895-audit-windows-on-machines.md) found no wrong answer with them. Two checks are missing: the whole fault suite with windows, and query nodes that restart under the full load.
 
 On that one machine `day` still fails 61 to 68% of its queries, where a throw-away probe with fixed windows had failed 4 to 16%. Its writes wait twice as long as in 0.3.0. We have not traced why.
 One profile, of the earlier `933d6778`, had 70% of the stores' CPU in scans, and 40% in finding the ends of windows. Senders were behind from the first 10 s. Our guess is that their late samples then outdate the cached steps of wide panels, which fills the cores further. [920](920-why-day-fails-on-300-stores.md) found other causes.

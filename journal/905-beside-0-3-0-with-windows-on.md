@@ -1,6 +1,6 @@
 # Beside 0.3.0, with windows as the default
 
-[The benchmarks](../docs/benchmarks.md#beside-030) have these runs and their method. This keeps the figures that they replaced, and what is not explained.
+[The benchmarks](1070-the-figures-before-0-4-0.md#beside-030) have these runs and their method. This keeps the figures that they replaced, and what is not explained.
 
 ## On `medium`
 

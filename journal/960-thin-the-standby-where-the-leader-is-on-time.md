@@ -52,4 +52,4 @@ On a running cluster, a week of `small` from pairs went from 665 MB a replica to
 - With the new rule, a standby that is quicker than its leader seemed to need no care. The model showed that it does at the edge of retention, where the leader's pace is not yet known.
 - One case is left there: a sample without a sender, within the leader's first two scrapes after the edge, and a failed scrape of the standby just after it. Such a read depends on expired samples, so it was never repeatable.
 - A deletion could take the leader's copy and keep the standby's, if a sample came in between. That now keeps both.
-- A handover adds samples behind the horizon. If it adds to a time that is thinned already, replicas may keep different hidden samples of it.
+- A handover adds samples behind the horizon, so replicas could keep different hidden samples. [1030](1030-thin-no-nearer-than-ten-minutes-to-a-copys-ends.md) mends that.

@@ -38,3 +38,9 @@ A node tells the others its count in the message about spent tokens, and that po
 | `drop_labels` of a label that every series has | 1,760 to 1,917 ns |
 
 Saving the manual's file in 33 other ways found one real fault. An empty file, as a failed export leaves, dropped every override on all nodes at once, and so could shorten a retention. It is now refused unless nothing was overridden.
+
+## Later changes
+
+- Merges are now found by the shard: see [RM1](bug-RM1-relabelled-series-merge-across-nodes.md).
+- "Every query node" was one node in a cluster that has only one, so its file could end a retention, against promise 7. A lone node's file now only lengthens one. It warns of a shorter one, and names the `fanout settings` command.
+  That command had needed `--tenants`, which left no way back down without them, so it now takes the cluster's only tenant too.

@@ -9,3 +9,5 @@
 **What a fix needs.** A replica must be able to replace just the stubs of a period, and keep the blocks that were written since. A backfill's [comparison with the bucket](970-keep-cold-days-in-a-bucket-behind-stubs.md) relies on the present rule, so both must change. That was not tried: it costs only time.
 
 **Test.** `store.TestKnownAPurgeEndsWhileItsColdDaysAreBackfilled`.
+
+**Looked at again.** The smaller change is to refuse backfills of a period while it owes a purge. That must last until every replica has swapped its stubs, so one slow store would stop an import, and it only moves the 503. It was not built.

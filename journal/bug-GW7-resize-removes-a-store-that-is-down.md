@@ -1,4 +1,4 @@
-# GW7: `fanout resize` removed a store that was down, and left its samples
+# GW7: `fanout resize` removed a store that was down, and left its samples (fixed)
 
 **Found** by a model that tested rules.
 
@@ -15,4 +15,7 @@ So it cannot wait for every store that will return, and also end for a dead one.
 
 **Cost.** A resize waits for a store that is down, as the manual says. If a retired store dies for good during `rebalance --wait`, the operator must interrupt the wait.
 
-**Test.** `client.TestADepartureWaitsForARetiredStoreThatIsDown`. `TestKnownAPlacementWaitsForARetiredStoreThatWillReturn` shows the limit.
+**Test.** `client.TestADepartureWaitsForARetiredStoreThatIsDown`.
+
+**The rest, in 0.4.0.** The command cannot know which it is, but it need not claim success. It waits two minutes for such a store once all else is done, and then fails, and names the store and `--remove`.
+A script that retires a dead store now sees that failure, which is right: backfills to its shards wait until it is removed. See `TestAPlacementWaitsForARetiredStoreThatWillReturn`.

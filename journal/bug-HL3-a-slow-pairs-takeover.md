@@ -5,4 +5,5 @@
 - **Cause.** A sender with long pauses is found dead only after two of them, and a turn is dated back by at most 50 s.
 - **Fix.** The new leader's last sample before its turn shows too, if the gap would otherwise be too long. The target's new series still begin a scrape later, so it mixes senders for that scrape.
 - **Open.** That sample must be within 130 s of the turn, or the seal would have to trail further. At an interval of 4 minutes, 1 of 18 stories of a death or a restart had a gap of 526 s, where 510 are promised.
+- **Also open.** At 60 s, seed 10302 mixes a target's senders for longer than the judge allows (`TestKnownATakeoverInASlowPairMixesNoSenders`). No fix was tried.
 - **Test.** `TestATakeoverLeavesAGapOfAtMostTwoScrapesAnd30Seconds`, and for the rest `TestKnownATakeoverAtAnIntervalOfMinutesLeavesNoLongerGap`.

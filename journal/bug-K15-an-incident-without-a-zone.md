@@ -8,6 +8,6 @@
 
 **Tried.** [853](853-what-holds-writes-up-under-a-flood-of-reads.md) has that trace, and two remedies that failed. [At full size](890-windows-at-full-size.md), with windows, `day` lost no query and left senders 14 s behind. But one query node whose host took half of its cores held reads for up to 20 s.
 
-[910](910-take-turns-at-a-query-nodes-cores.md) mends that on one machine, and has not been run at full size.
+[910](910-take-turns-at-a-query-nodes-cores.md) mended that on one machine, but [not at full size](903-every-row-at-full-size.md). [1010](1010-give-a-query-node-spare-threads.md) and [1011](1011-take-shared-locks-off-a-reads-way.md) mend two more causes, and were measured only on one machine.
 
 **Test.** `overload.TestKnownTheDayMixHoldsAtFullSizeWithoutAZone`. It needs `-full-load` and such a cluster, and has not been run on one.

@@ -20,3 +20,5 @@ Without credentials it works, but then a file that is copied to one machine chan
 **Cost.** A rollback runs one more Job.
 
 **Test.** `spread.TestOtherSplitsMayFollowAHandOverThatNoNodeHasTaken`. `TestKnownANodeWithoutAFileGetsAVersionThatWasCopied` is expected to fail.
+
+**Looked at again.** A node could take an unsigned text that most stores vouch for, which one stolen key cannot forge. That still gives up the rule that only the authority changes the topology, so it was not built.

@@ -20,4 +20,4 @@ Nothing new was tried for the other two cases, which are under a second over.
 
 **Fix.** [852](852-acknowledge-before-the-next-sync.md) makes each of those changes of leader short, and has each leader acknowledge writes before it gives way. The first case now stalls for 2.4 to 3.1 s. The other two were not run again.
 
-**Test.** `replica.TestDisksThatAreVerySlowOnlyInTheLeadStallNoWrite`. The other two cases have none.
+**Test.** `replica.TestDisksThatAreVerySlowOnlyInTheLeadStallNoWrite`. `ingest.TestKnownAFirewallThatForgetsTheLinksStallsNoWrite` has the second case, and is expected to fail: a link is dialled anew only after 5 s of silence. The third has none.

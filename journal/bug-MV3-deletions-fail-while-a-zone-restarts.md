@@ -15,4 +15,7 @@ A series that is first written during the wait is deleted too. Its write overlap
 
 **Cost.** Beside a dead store, a deletion gets its 503 only after 90 s.
 
-**Tests.** `e2e.TestADeletionWaitsForAZoneThatRestarts`, and for what is open `TestKnownADeletionOutlastsAnyMoveOrRestart`.
+**Tests.** `e2e.TestADeletionWaitsForAZoneThatRestarts`, and for what is open `TestKnownADeletionOutlastsAnyRestart`.
+
+**Looked at again** with [MV2](bug-MV2-backfills-fail-while-a-shard-moves.md)'s fix, which leaves out a store that provably cannot answer. A store that stops cleanly could give such a proof: it would have the shard commit that it is no holder, and be added again when it returns.
+That was not built. Each restart would cost two changes of every shard's configuration, and a store that is killed or cut off, as in the test, proves nothing.

@@ -1,4 +1,4 @@
-# OU5: shards moved before a query node had the file
+# OU5: shards moved before a query node had the file (fixed)
 
 **Found** by a model that tested what Fanout assumes of other programs.
 
@@ -21,9 +21,12 @@ Stores no longer wait for a query node that the new file drops.
 
 **What failed.** To wait without a limit for every file that adds stores. One query node with an old file then stopped a growth that it would have served through, as in the script of GW2.
 
-**What stays.** A file that also takes a store out may be a repair, and a shard that is short of a replica is worse than failed requests through one node. So that wait still ends after two minutes.
+**What that left.** A file that also takes a store out may be a repair, and a shard that is short of a replica is worse than failed requests through one node. So that wait still ends after two minutes.
 Nor does a store wait when it starts, or for a node that has never answered. A node that so loses a shard is not ready, and a balancer passes it over.
 
 **Cost.** Growth by copied files begins later. If a shard goes to new stores only, it does not begin until each query node in reach has the file, or it is handed over.
 
-**Test.** `spread.TestStoresFollowAFileWithNewStoresAfterTheQueryNodes`, `TestGrowthTakesNoShardFromAQueryNodeInReach` and `ingest.TestAWriteReachesALeaderThatTheTopologyLacks`. `TestKnownARetirementTakesNoShardFromAQueryNodeInReach` is expected to fail.
+**Test.** `spread.TestStoresFollowAFileWithNewStoresAfterTheQueryNodes`, `TestGrowthTakesNoShardFromAQueryNodeInReach` and `ingest.TestAWriteReachesALeaderThatTheTopologyLacks`.
+
+**The rest, in 0.4.0.** Whether a file is a repair can be asked. Every two minutes a waiting store asks the stores that the file takes out, and goes ahead only if one is silent.
+So a query node in reach loses no shard to a planned retirement, however late its file is. A repair still comes first. See `TestARetirementTakesNoShardFromAQueryNodeInReach` and `TestTheRetirementOfADeadStoreWaitsForAQueryNodeOnlyAWhile`.

@@ -1,6 +1,6 @@
 # Q9: a read catches up with the stores, and a step is stale only on a busy node
 
-This describes 0.1.0. Since 0.2.0 a query [pins each shard's log](../docs/architecture.md#pins), so the sides of a ratio agree and the retries below are gone. A sample that is not yet due can still come and go.
+This describes 0.1.0. Since 0.2.0 a query [pins each shard's log](../docs/internals/architecture.md#pins), so the sides of a ratio agree and the retries below are gone. A sample that is not yet due can still come and go.
 
 **Showed.** A late sample that one node had shown was missing on the other for 16 s, and `sum(m) / count(m)` was 2, though all values were 1.
 **Cause.** Any cached subexpression was served stale for 3.5 or 20 s, beside others that were read afresh, and long after its sender had stopped.

@@ -13,3 +13,6 @@ Both hold only if the replica knows the age of that commit exactly, and neither 
 The measured skew cannot replace those 3 s, since the end is by the client's clock, which no node measures. That would gain 1.4 s, leave no slack, and still miss P25, so the margin stays.
 
 **Test:** `TestKnownTheLastReplicaAnswersForThePresentForThirtySeconds` in `internal/cluster/feed`.
+
+**Looked at again.** A query's arrival bounds what is due, so the client's clock could be left out of the margin, and a report's age could be counted exactly. The replicas' copies of the shard's clock may still differ by 3 s, so that reaches 27 s at best.
+The other way is for the majority to hold its acknowledgements for the margin whenever a replica falls silent, which would stall writes for 6 s at each such fault. Neither was built.

@@ -6,3 +6,5 @@
 - **Fix.** The record notes when each file came. A node heeds only those that have come since it fell out of step. Of 3,000 stories with a shared rule, 65 waited before and 28 do now.
 - **What remains.** Both files come during the same rollout. The record then has what it has when two releases give one file two new names ([FT3](bug-FT3-one-rename-overtakes-another.md)), and there the rule must run once.
 - **Tests.** `TestANodesOwnFileComesIntoForceDuringARollout`, and for the rest `TestKnownOwnFilesThatShareARuleComeDuringOneRollout`, which also tries the remedy.
+- **Looked at again.** The test's six steps are also those of three releases: `p` is edited, `q` is added, and `q` is renamed to `r`, with the first node a release behind. Every offer is the same, and there the rule must run once.
+  Only a limit on a rollout's time could tell them apart, and that would turn a wait with a warning into double results.

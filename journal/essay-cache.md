@@ -17,7 +17,7 @@ Stores had a like gap. A read that was queued during a repair got a 200 that lac
 ## Two sides of different ages
 
 With all values 1, `sum(m) / count(m)` read 2, because one side came from the cache. [Q9](bug-Q9-parts-of-one-age.md) has the first fixes: a side of a ratio was never stale, a read first *caught up* by polling the stores, and a query that a write overtook was evaluated again.
-Since 0.2.0 a query instead pins an index of each shard's log ([architecture](../docs/architecture.md)), and the retries are gone. Their corrections show why.
+Since 0.2.0 a query instead pins an index of each shard's log ([architecture](../docs/internals/architecture.md)), and the retries are gone. Their corrections show why.
 
 - The rule for a side ended at a subquery, so 10 ms after a write, `last_over_time((sum(m) / count(m))[2m:1m])` was 2 (QX2). Applying it at any depth made such a subquery compute its unsealed inner steps again for each outer step.
 - The retry missed three kinds of query that read twice (QM1). `sum(m) / count(m offset -0.0005)`, which is left to Prometheus's engine, was 0.5. A ratio behind the seal was 2 during a backfill. And `changes(count(m)[2m:1m])` was 1, since a subquery joins cached steps with new ones.

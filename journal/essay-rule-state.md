@@ -15,7 +15,7 @@ A rule group moves between query nodes, and its alerts and series should read as
 
 ## Store the state
 
-Each evaluation now stores a *mark* for each rule and for the group, and a *member* for each alert, as [hidden series](../docs/formats.md#the-state-of-rule-groups). The mark is written last and names its writer, so of two nodes that make one evaluation, the second meets a conflict, says nothing, and reads the state.
+Each evaluation now stores a *mark* for each rule and for the group, and a *member* for each alert, as [hidden series](../internal/rules/FORMAT.md#the-state-of-rule-groups). The mark is written last and names its writer, so of two nodes that make one evaluation, the second meets a conflict, says nothing, and reads the state.
 Members for all recording rules would have doubled their series, so they are listed only if another rule may write the same metric. Replay was deleted. A gap counts toward `for` as in Prometheus, unless it is over an hour.
 
 It costs a series for each group, rule and alert, one more write for each alerting rule and group, and a pause of about 2 s at a handover. Resolved alerts are stored for 15 minutes. The alerts' state machine had to become ours, since the library's cannot be given a state.

@@ -124,7 +124,7 @@ func witnessCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 
 func judgeCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	path := cmd.Arg("record", "A file from witness, or from a failed run of faults.").Required().String()
-	wounds := cmd.Flag("wounds", "What was done to the cluster meanwhile, as a JSON list; see docs/testing.md.").PlaceHolder("FILE").String()
+	wounds := cmd.Flag("wounds", "What was done to the cluster meanwhile, as a JSON list; see docs/internals/testing.md.").PlaceHolder("FILE").String()
 
 	return func(context.Context) error {
 		record, err := witness.Load(*path)

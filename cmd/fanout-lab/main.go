@@ -31,6 +31,7 @@ var commands = []struct {
 	{"neighbours", "Measure what one tenant's flood of queries or of series does to the other tenants.", neighboursCommand},
 	{"rules", "Write the load's rules as a rule file, for the cluster to evaluate by itself.", rulesCommand},
 	{"faults", "Hurt a new cluster under load, and check what its clients saw against every promise.", faultsCommand},
+	{"audit", "Hurt one cluster that has every mechanism on at once, and check what its clients saw.", auditCommand},
 	{"witness", "Record the same traffic on a running cluster, while something else hurts it.", witnessCommand},
 	{"judge", "Check a record against every promise.", judgeCommand},
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/api/web"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
@@ -65,7 +67,13 @@ func (n *node) site(own *http.ServeMux) site {
 	all := site{muxes: []*http.ServeMux{own}, prefixes: n.prefixes()}
 	switch s := n.service.Load(); {
 	case s == nil:
-		all.unknown = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { api.Unavailable(w, r, errStarting) })
+		all.unknown = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if turnaway.IsSender(r) || !n.awaitService(r.Context()) {
+				api.Unavailable(w, r, errStarting)
+				return
+			}
+			n.site(own).ServeHTTP(w, r)
+		})
 	case s.mux == nil:
 		const advice = "This is a store. Send queries and writes to a query node."
 		all.unknown = n.misdirected(advice, func(w http.ResponseWriter, _ *http.Request) { http.Error(w, advice, http.StatusNotFound) })
@@ -74,6 +82,16 @@ func (n *node) site(own *http.ServeMux) site {
 		all.unknown = n.misdirected("samples are not taken here: POST remote write to /api/v1/write, and OTLP to /api/v1/otlp/v1/metrics", s.mux.ServeHTTP)
 	}
 	return all
+}
+
+// awaitService reports whether the node's service starts within a second. A node can be back before a balancer
+// has missed it, and a reader, unlike a sender, does not try again.
+func (n *node) awaitService(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for n.service.Load() == nil && sleep.For(ctx, 10*time.Millisecond) {
+	}
+	return n.service.Load() != nil
 }
 
 // misdirected gives advice to a sender whose URL is wrong, and leaves other clients to notFound.

@@ -26,6 +26,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/gate"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/fsync"
+	"github.com/fanoutdb/fanout/internal/base/load"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
 	"github.com/fanoutdb/fanout/internal/cli/launch"
@@ -92,7 +93,7 @@ func (f *nodeFlags) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("listen", "Where HTTP is served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.listen, typed.ListenAddress))
 	cmd.Flag("rpc-listen", "Where other nodes are served, if not at the topology's address.").PlaceHolder("HOST:PORT").SetValue(optional(&f.rpcListen, typed.ListenAddress))
 	cmd.Flag("memory-limit", "The most memory that this node uses, page cache aside. By default, half of the machine's or cgroup's.").PlaceHolder("SIZE").SetValue(&f.memory)
-	cmd.Flag("cpus", "The most threads that run at once. By default, the machine's or cgroup's cores.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
+	cmd.Flag("cpus", "The cores that the node counts on; by default, the machine's or cgroup's. A store runs as many threads at once, and a query node a few more.").PlaceHolder("N").SetValue(count{&f.cpus, 1})
 	cmd.Flag("web.config.file", "TLS and basic auth for HTTP, in Prometheus's format.").PlaceHolder("FILE").SetValue(optional(&f.webConfig, typed.Path))
 	cmd.Flag("readers", "A user of --web.config.file who may query, and scrape /metrics. May be repeated.").PlaceHolder("USER").StringsVar(&f.users.Readers)
 	cmd.Flag("writers", "A user who may write samples.").PlaceHolder("USER").StringsVar(&f.users.Writers)
@@ -200,7 +201,7 @@ func (f *nodeFlags) run(ctx context.Context, role topology.Role, open func(*node
 	})
 	n.keeper.Serve(n.rpc)
 	n.registry = n.newRegistry()
-	n.log.Info("starting", "role", role, "cluster", t.Cluster, "http", web.Addr(), "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", runtime.GOMAXPROCS(0))
+	n.log.Info("starting", "role", role, "cluster", t.Cluster, "http", web.Addr(), "rpc", rpc.Addr(), "memoryLimit", &n.memory, "cpus", load.Cores())
 	if hiddenByOwnName(t, rpcAddress, rpc.Addr()) {
 		n.log.Warn(ownNameIsLoopback, "address", rpcAddress, "rpc", rpc.Addr())
 	}
@@ -227,6 +228,9 @@ func (n *node) checkRoomFor(t *topology.Topology) error {
 func (n *node) limitResources(role topology.Role) error {
 	if n.cpus > 0 {
 		runtime.GOMAXPROCS(n.cpus)
+	}
+	if role == topology.Query {
+		load.AddSpareThreads()
 	}
 	if n.memory == 0 {
 		all, err := memlimit.ApplyFallback(memlimit.FromCgroup, memlimit.FromSystem)()

@@ -15,10 +15,12 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/api/overrides"
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/api/web"
 	"github.com/fanoutdb/fanout/internal/base/fdtable"
 	"github.com/fanoutdb/fanout/internal/base/hugepages"
+	"github.com/fanoutdb/fanout/internal/base/load"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -98,7 +100,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	memoryPath := filepath.Join(n.data, feed.MemoryFile)
 	var started atomic.Pointer[query.Node] // The file is read first, so that nothing is served without it.
 	overridden, err := overrides.Open(overrides.Config{
-		Path: f.overridesPath, CopyPath: filepath.Join(n.data, "overrides.yaml"), HasTenants: f.access.HasTenants, Bytes: int64(n.memory) / 32, Logger: n.log,
+		Path: f.overridesPath, CopyPath: filepath.Join(n.data, "overrides.yaml"), HasTenants: f.access.HasTenants, Logger: n.log,
 		Settings: func() settings.Settings {
 			if reads := started.Load(); reads != nil {
 				return reads.Settings()
@@ -111,11 +113,11 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	}
 	n.registry.MustRegister(prometheus.CollectorFunc(overridden.Collect))
 	n.rpc.Handle(overrides.MethodRetentions, overridden.ServeRetentions)
-	disk := new(api.Disk)
+	disk := new(response.Disk)
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
 		MemoryPath: memoryPath, Plan: f.plan, Timeout: f.timeout, Now: n.now, Registerer: n.registry,
-		ShortOfCores: query.ShortOfCores, Disk: disk.Err, HasTenants: f.access.HasTenants, Budgets: overridden.Budgets,
+		ShortOfCores: load.ShortOfCores, Disk: disk.Err, HasTenants: f.access.HasTenants, Budgets: overridden.Budgets,
 	})
 	started.Store(reads)
 	if err := reads.MemoryError(); err != nil {
@@ -143,7 +145,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		n.rpc.Handle(tenancy.MethodSpent, tenants.ServeSpent)
 	}
 	writes := ingest.New(ingest.Config{
-		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: ingest.CoreWaits, Starved: reads.GiveWay, ReadWithin: reads.ReadWithin, AwaitVersion: reads.AwaitVersion, Settings: reads.Watcher.Settings,
+		Name: n.name, Topology: n.current.Load, Server: n.rpc, CoreWaits: load.CoreWaits, Starved: reads.GiveWay, AwaitVersion: reads.AwaitVersion, Settings: reads.Watcher.Settings,
 		Splits: reads, Holders: reads.Holders, Pending: reads.HAPending, Histories: reads, Seal: reads, Tenants: senders, Relabeller: overridden.Relabeller, Peers: n.peers, Pool: n.pool, HA: f.ha, HASites: f.haSites, Metadata: described, Exemplars: traced,
 		OTLP: otlp.Options{Naming: &f.otlp.OTLPConfig, StrategyChosen: f.otlp.strategyChosen, Lookback: f.plan.Lookback}, TurnedAway: n.turnedAway, Logger: n.log, Registerer: n.registry,
 	})

@@ -55,7 +55,7 @@ func settingsCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		if err != nil {
 			return err
 		}
-		return limits.print(now)
+		return limits.print(now, len(params) > 0)
 	})
 }
 
@@ -118,9 +118,9 @@ func (f *limitFlags) addTo(params url.Values) error {
 }
 
 // print shows the part of the settings that was asked about.
-func (f *limitFlags) print(s api.Settings) error {
+func (f *limitFlags) print(s api.Settings, changed bool) error {
 	switch own, listed := s.Tenants[f.tenant]; {
-	case f.tenant == "" && !f.all:
+	case f.tenant == "" && !f.all, s.AllTenants == nil && !listed && (changed || s.TenantRetentions[f.tenant] != ""): // The only tenant may have a retention.
 		terminal.PrintSettings(os.Stdout, s)
 	case s.AllTenants == nil && !listed:
 		return errors.New("that query node has no tenants: start it with --tenants")

@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 
 	"github.com/fanoutdb/fanout/internal/api/overrides"
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -59,9 +60,9 @@ type Config struct {
 
 	ClientHeader string // names the client, if a request has it
 
-	SpoolDir   string // where large responses wait for their clients
-	SpoolDisk  *Disk  // of that folder
-	SpoolLimit int64  // bytes, for all of them together
+	SpoolDir   string         // where large responses wait for their clients
+	SpoolDisk  *response.Disk // of that folder
+	SpoolLimit int64          // bytes, for all of them together
 	Timeout    time.Duration
 	SlowQuery  time.Duration // reads that take longer are logged; 0: none are
 
@@ -76,7 +77,7 @@ type Config struct {
 type server struct {
 	Config
 	started time.Time
-	spooler *spooler
+	spooler *response.Spooler
 	forms   *upload.Set
 	costs   costLedger
 	claims  tenantClaims
@@ -93,7 +94,7 @@ func New(cfg Config) *http.ServeMux {
 	s := &server{
 		Config:  cfg,
 		started: cfg.Now(),
-		spooler: &spooler{pool: cfg.Pool, dir: cfg.SpoolDir, disk: cfg.SpoolDisk, diskLimit: cfg.SpoolLimit},
+		spooler: response.NewSpooler(cfg.Pool, cfg.SpoolDir, cfg.SpoolDisk, cfg.SpoolLimit),
 		forms:   upload.NewSet(cfg.Pool.Size() / 16),
 		mux:     http.NewServeMux(),
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
 	"github.com/fanoutdb/fanout/internal/query/readership"
@@ -89,7 +90,7 @@ func (s *server) bill(c *call) error {
 		if err := b.settle(ctx, reads.Patterns); err != nil {
 			return stats, err
 		}
-		return stats, c.reply(func(e *encoder) { e.marshal(b) }, append(warnings, silent...), nil)
+		return stats, c.reply(func(e *response.Encoder) { e.Marshal(b) }, append(warnings, silent...), nil)
 	})
 }
 

@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/promql"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -78,7 +79,7 @@ func (s *server) activeSeries(c *call) error {
 	if r.window = s.activeWindow(); c.Form.Get("selector") == "" {
 		c.reject("the parameter selector is required")
 	}
-	return s.lookUp(c, plan.SendSeries, r.lookup(s.Now()), func(e *encoder, row steps.Row) { e.labels(row.Labels) })
+	return s.lookUp(c, plan.SendSeries, r.lookup(s.Now()), func(e *response.Encoder, row steps.Row) { e.Labels(row.Labels) })
 }
 
 // labelNamesCardinality lists the labels that have the most values.

@@ -2,18 +2,19 @@ package api
 
 import (
 	"bytes"
-	linked "container/list"
 	"context"
 	"crypto/tls"
 	"io"
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/ingest"
 )
@@ -29,7 +30,7 @@ const (
 	// lines is also an entry in a map.
 	headerCopies, lineBytes = 4, 128
 	// When memory is short, a connection that has gone so long without a whole request is closed.
-	evictAfter = time.Second
+	evictAfter, lookEvery = time.Second, time.Second / 20
 )
 
 // LimitConnections returns a listener for server whose connections, and the
@@ -41,7 +42,7 @@ const (
 func LimitConnections(server *http.Server, l net.Listener, memory *budget.Share) net.Listener {
 	// HTTP/2 would let one connection hold hundreds of headers and bodies, out of sight of this.
 	server.TLSNextProto = map[string]func(*http.Server, *tls.Conn, http.Handler){}
-	limited := &listener{Listener: l, memory: memory, most: mostConnections()}
+	limited := &listener{Listener: l, memory: memory, most: mostConnections(), all: map[*connection]struct{}{}}
 	handler, onState := server.Handler, server.ConnState
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if onState != nil {
@@ -105,24 +106,33 @@ type listener struct {
 	most   int64 // connections
 	open   atomic.Int64
 
-	mu     sync.Mutex
-	idle   linked.List // of the connections that have no whole request running, oldest first
-	closed bool
+	closed atomic.Bool
+
+	// A request takes no lock but its connection's, or each would queue behind all others on a busy node.
+	mu      sync.Mutex
+	all     map[*connection]struct{}
+	overdue []idleSpell // those that had lasted evictAfter at the last look, oldest first
+	looked  time.Time
+}
+
+// An idleSpell is a time in which a connection has no whole request running.
+type idleSpell struct {
+	connection *connection
+	since      time.Time
 }
 
 type connection struct {
 	net.Conn
 	listener    *listener
 	hasDeadline atomic.Bool // for writes
+	closed      atomic.Bool // changes only under mu
 
-	// The listener's mu guards these.
-	place     *linked.Element // in idle, or nil
-	idleSince time.Time
-	header    int64 // the memory for what has been read since then
-	reserved  int64 // of that
+	mu        sync.Mutex // after the listener's
+	idleSince time.Time  // zero unless it is idle
+	header    int64      // the memory for what has been read since then
+	reserved  int64      // of that
 	inHeader  bool
 	encrypted bool
-	closed    bool
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -135,76 +145,88 @@ func (l *listener) Accept() (net.Conn, error) {
 		return nil, net.ErrClosed
 	}
 	l.open.Add(1)
-	return &connection{Conn: conn, listener: l}, nil
+	c := &connection{Conn: conn, listener: l}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.all[c] = struct{}{}
+	return c, nil
 }
 
 func (l *listener) Close() error {
-	l.mu.Lock()
-	l.closed = true
-	l.mu.Unlock()
+	l.closed.Store(true)
 	return l.Listener.Close()
 }
 
-// makeRoom closes idle connections until take succeeds, unless *closed is set first.
-func (l *listener) makeRoom(closed *bool, take func() bool) bool {
+// makeRoom closes idle connections until take succeeds, unless closed is set first.
+func (l *listener) makeRoom(closed *atomic.Bool, take func() bool) bool {
 	for !take() {
-		l.mu.Lock()
-		var oldest *connection
-		if e := l.idle.Front(); e != nil && time.Since(e.Value.(*connection).idleSince) > evictAfter {
-			oldest = e.Value.(*connection)
-			oldest.leaveIdle()
-		}
-		over := *closed
-		l.mu.Unlock()
-		if oldest != nil {
-			oldest.Close()
-		}
-		if over {
+		if closed.Load() {
 			return false
 		}
-		if oldest == nil {
-			time.Sleep(evictAfter / 20)
+		if oldest := l.longestIdle(); oldest != nil {
+			oldest.Close()
+		} else {
+			time.Sleep(lookEvery)
 		}
 	}
 	return true
 }
 
+// longestIdle returns a connection that has been idle for evictAfter, or nil.
+func (l *listener) longestIdle() *connection {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.overdue) == 0 && time.Since(l.looked) >= lookEvery {
+		l.looked = time.Now()
+		for c := range l.all {
+			if since := c.idle(); !since.IsZero() && l.looked.Sub(since) > evictAfter {
+				l.overdue = append(l.overdue, idleSpell{c, since})
+			}
+		}
+		slices.SortFunc(l.overdue, func(a, b idleSpell) int { return a.since.Compare(b.since) })
+	}
+	for len(l.overdue) > 0 {
+		spell := l.overdue[0]
+		l.overdue[0], l.overdue = idleSpell{}, l.overdue[1:]
+		if !spell.connection.closed.Load() && spell.connection.idle().Equal(spell.since) {
+			return spell.connection
+		}
+	}
+	return nil
+}
+
+// idle returns since when c is, or the zero time.
+func (c *connection) idle() time.Time {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.idleSince
+}
+
 // enter tracks the connection's state in the HTTP server, which calls it active once it has read a
 // request's header.
 func (c *connection) enter(state http.ConnState, encrypted bool) {
-	l := c.listener
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	c.leaveIdle()
-	c.encrypted, c.inHeader = encrypted, state == http.StateNew || state == http.StateIdle
-	if c.closed {
-		return
-	}
-	c.place, c.idleSince = l.idle.PushBack(c), time.Now()
-	if c.inHeader {
-		l.memory.Release(c.reserved)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.encrypted, c.inHeader, c.idleSince = encrypted, state == http.StateNew || state == http.StateIdle, time.Now()
+	if c.inHeader && !c.closed.Load() {
+		if c.reserved > 0 {
+			c.listener.memory.Release(c.reserved)
+		}
 		c.header, c.reserved = 0, 0
 	}
 }
 
 // arrived says that the request is whole.
 func (c *connection) arrived() {
-	c.listener.mu.Lock()
-	defer c.listener.mu.Unlock()
-	c.leaveIdle()
-}
-
-func (c *connection) leaveIdle() {
-	if c.place != nil {
-		c.listener.idle.Remove(c.place)
-		c.place = nil
-	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idleSince = time.Time{}
 }
 
 func (c *connection) Read(b []byte) (int, error) {
 	n, err := c.Conn.Read(b)
 	l, need := c.listener, int64(0)
-	l.mu.Lock()
+	c.mu.Lock()
 	if c.inHeader {
 		lines := bytes.Count(b[:n], []byte{'\n'})
 		if c.encrypted && c.header > unusualHeader {
@@ -213,16 +235,16 @@ func (c *connection) Read(b []byte) (int, error) {
 		c.header += int64(headerCopies*n + lineBytes*lines)
 		need = c.header - ordinaryHeader - c.reserved
 	}
-	l.mu.Unlock()
+	c.mu.Unlock()
 	if need <= 0 {
 		return n, err
 	}
 	if !l.makeRoom(&c.closed, func() bool { return l.memory.Reserve(need) }) {
 		return 0, net.ErrClosed
 	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if c.reserved += need; c.closed {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.reserved += need; c.closed.Load() {
 		l.memory.Release(need)
 	}
 	return n, err
@@ -241,7 +263,7 @@ func (c *connection) ReadFrom(r io.Reader) (int64, error) {
 
 func (c *connection) ensureDeadline() {
 	if !c.hasDeadline.Load() {
-		_ = c.Conn.SetWriteDeadline(time.Now().Add(sendTimeout)) // If that fails, so does the write.
+		_ = c.Conn.SetWriteDeadline(time.Now().Add(response.SendTimeout)) // If that fails, so does the write.
 	}
 }
 
@@ -252,14 +274,17 @@ func (c *connection) SetWriteDeadline(t time.Time) error {
 
 func (c *connection) Close() error {
 	l := c.listener
-	l.mu.Lock()
-	if c.leaveIdle(); !c.closed {
+	c.mu.Lock()
+	if !c.closed.Swap(true) {
 		l.memory.Release(connectionBytes + c.reserved)
 		l.open.Add(-1)
 	}
-	c.closed = true
-	l.mu.Unlock()
-	return c.Conn.Close()
+	c.mu.Unlock()
+	err := c.Conn.Close()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	delete(l.all, c)
+	return err
 }
 
 // CloseWrite lets the server end a connection without resetting a reply that is still on its way.

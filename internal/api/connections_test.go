@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
@@ -98,7 +99,7 @@ func TestDribbledHeadersLockNobodyOut(t *testing.T) {
 func TestHalfARequestOrAnUnreadReplyKeepsNobodyOut(t *testing.T) {
 	for request, patience := range map[string]time.Duration{
 		"POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 9\r\n\r\n": 2 * evictAfter,
-		"GET / HTTP/1.1\r\nHost: h\r\n\r\n":                       sendTimeout + evictAfter,
+		"GET / HTTP/1.1\r\nHost: h\r\n\r\n":                       response.SendTimeout + evictAfter,
 	} {
 		bubble.Test(t, func(t *testing.T) {
 			network := new(transporttest.Network)

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/query/running"
 )
@@ -236,5 +237,5 @@ func (s *server) costStatus(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.reply(func(e *encoder) { e.marshal(costliestOf(&sums, min(limit, mostCosts))) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(costliestOf(&sums, min(limit, mostCosts))) }, warnings, nil)
 }

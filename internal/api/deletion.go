@@ -55,7 +55,7 @@ func (s *server) deleteSeries(c *call) error {
 			err = failure.New(failure.Unavailable, "the series were deleted, but not their metadata, so send the request again: %v", left)
 		}
 	}
-	c.body.status = http.StatusNoContent
+	c.body.Status = http.StatusNoContent
 	return err
 }
 

@@ -43,9 +43,9 @@ func (s *server) fail(w http.ResponseWriter, r *http.Request, query string, err 
 	// A message may quote a whole parameter, and is held until the client has read it.
 	const copies = 8 // in the error, and escaped for JSON
 	message := err.Error()
-	reply := s.spooler.open(context.Background(), budget.Bulk)
-	defer reply.close()
-	if len(message) > shortText && !reply.hold(copies*len(message)) {
+	reply := s.spooler.Open(context.Background(), budget.Bulk)
+	defer reply.Close()
+	if len(message) > shortText && !reply.Hold(copies*len(message)) {
 		message = abridge(message)
 	}
 	writeError(w, statuses[kind].code, statuses[kind].errorType, message)

@@ -2,11 +2,11 @@ package api
 
 import (
 	"context"
-	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/promql/parser"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -83,22 +83,6 @@ func (s *server) queryExemplars(c *call) error {
 		if found.Thinned {
 			warnings = append(warnings, "there are too many exemplars, so only some are shown: select fewer series, or a shorter time")
 		}
-		return stats, c.reply(func(e *encoder) { list(e, found.Series, e.exemplars) }, warnings, nil)
+		return stats, c.reply(func(e *response.Encoder) { response.List(e, found.Series, e.Exemplars) }, warnings, nil)
 	})
-}
-
-func (e *encoder) exemplars(series exemplars.Series) {
-	e.raw(`{"seriesLabels":`)
-	e.labels(series.Labels)
-	e.raw(`,"exemplars":`)
-	list(e, series.Exemplars, func(x exemplars.Exemplar) {
-		e.raw(`{"labels":`)
-		e.labels(x.Labels)
-		e.raw(`,"value":`)
-		e.float(math.Float64frombits(x.Bits))
-		e.raw(`,"timestamp":`)
-		e.b = appendTime(e.b, x.T)
-		e.raw("}")
-	})
-	e.raw("}")
 }

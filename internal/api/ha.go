@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/ingest"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
@@ -88,7 +89,7 @@ func (s *server) haStatus(c *call) error {
 		group := &groups[len(groups)-1]
 		group.Senders = append(group.Senders, senderFrom(r, leads, time.Now()))
 	}
-	return c.reply(func(e *encoder) { e.marshal(groups) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(groups) }, warnings, nil)
 }
 
 // groupOf tells apart groups of one name, such as prometheus-operator's shards.

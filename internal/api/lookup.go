@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -22,7 +23,7 @@ func (s *server) series(c *call) error {
 	}
 	l, err := s.lookupParams(c)
 	c.check("match[]", err)
-	return s.lookUp(c, plan.SendSeries, l, func(e *encoder, row steps.Row) { e.labels(row.Labels) })
+	return s.lookUp(c, plan.SendSeries, l, func(e *response.Encoder, row steps.Row) { e.Labels(row.Labels) })
 }
 
 func (s *server) labelNames(c *call) error { return s.lookUpStrings(c, "", plan.SendLabelNames) }
@@ -44,7 +45,7 @@ func (s *server) lookUpStrings(c *call, name string, output plan.Output) error {
 		c.reject("%w", err)
 	}
 	l.Name = name
-	return s.lookUp(c, output, l, func(e *encoder, row steps.Row) { e.text(root.Text(row)) })
+	return s.lookUp(c, output, l, func(e *response.Encoder, row steps.Row) { e.Text(root.Text(row)) })
 }
 
 // lookupParams returns the error of match[], which each endpoint words in its own way.
@@ -70,7 +71,7 @@ func (s *server) parseSelectors(texts []string) ([][]*labels.Matcher, error) {
 	return selectors, nil
 }
 
-func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*encoder, steps.Row)) error {
+func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*response.Encoder, steps.Row)) error {
 	options := c.options()
 	return s.read(c, strings.Join(c.Form["match[]"], " "), func(ctx context.Context) (query.Stats, error) {
 		if err := s.Query.AwaitStart(ctx, query.Request{Options: options}, c.sent); err != nil {
@@ -89,6 +90,6 @@ func (s *server) lookUp(c *call, output plan.Output, l plan.Lookup, write func(*
 			warnings = append(warnings, truncatedWarning)
 		}
 		c.setSealed(read.SealedThrough())
-		return read.Stats(), c.reply(func(e *encoder) { list(e, found.Rows, func(row steps.Row) { write(e, row) }) }, warnings, nil)
+		return read.Stats(), c.reply(func(e *response.Encoder) { response.List(e, found.Rows, func(row steps.Row) { write(e, row) }) }, warnings, nil)
 	})
 }

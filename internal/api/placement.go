@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/placement/planner"
@@ -83,7 +84,7 @@ func (s *server) placementStatus(c *call) error {
 	if key.Job != "" {
 		shown.Job = jobWindows(t, ofJob)
 	}
-	return c.reply(func(e *encoder) { e.marshal(shown) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(shown) }, warnings, nil)
 }
 
 func storeLoads(t *topology.Topology, loads []*table.Load) (stores []StoreLoad) {

@@ -27,7 +27,7 @@ func (s *server) awaitPurge(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.Context(), timeout)
 	defer cancel()
-	c.body.status = http.StatusNoContent
+	c.body.Status = http.StatusNoContent
 	if err := s.Admin.AwaitPurge(ctx); err != nil {
 		return err
 	}

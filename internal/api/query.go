@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/promql"
 
 	"github.com/fanoutdb/fanout/internal/api/overrides"
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/steps"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
@@ -58,7 +59,7 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 		if err != nil {
 			return query.Stats{}, blameQuery(err)
 		}
-		if r.Step > 0 {
+		if r.Step > 0 && !isSmall(result.Table) {
 			done, err := s.Query.AwaitCore(ctx, r.Options)
 			if err != nil {
 				return result.Stats, err
@@ -68,6 +69,13 @@ func (s *server) query(c *call, limit int, r query.Request) error {
 		c.setSealed(result.SealedThrough)
 		return result.Stats, c.replyResult(result, limit, time.Since(began))
 	})
+}
+
+// isSmall reports whether a table, which may be nil, takes about as long to encode as the rest of a cached query. It would
+// cost more to have it wait for a core, or to refuse it once its work is done. A flood of those is held up where reads begin.
+func isSmall(t *steps.Table) bool {
+	const mostPoints, labelPoints = 32 << 10, 16 // A row's labels cost about as much as so many points.
+	return t != nil && len(t.Rows)*(t.Grid.Len+labelPoints) <= mostPoints && !slices.ContainsFunc(t.Rows, func(r steps.Row) bool { return r.Histograms != nil })
 }
 
 // blameQuery words a bad request as Prometheus's error about the parameter "query", the only one that
@@ -104,29 +112,29 @@ func (c *call) replyResult(result *query.Result, limit int, took time.Duration) 
 		warnings = append(warnings, fmt.Sprintf(`value %q for parameter "stats" is deprecated and will be rejected in the next major release, use "true" or "all"`, stats))
 	}
 
-	return c.reply(func(e *encoder) {
+	return c.reply(func(e *response.Encoder) {
 		switch {
 		case result.Runs != nil && result.Runs.Grid.Step == 0:
-			e.raw(`{"resultType":"vector","result":`)
-			e.runs(result.Runs, true, limit)
+			e.Raw(`{"resultType":"vector","result":`)
+			e.Runs(result.Runs, true, limit)
 		case result.Runs != nil:
-			e.raw(`{"resultType":"matrix","result":`)
-			e.runs(result.Runs, false, limit)
+			e.Raw(`{"resultType":"matrix","result":`)
+			e.Runs(result.Runs, false, limit)
 		case value == nil:
-			e.raw(`{"resultType":"matrix","result":`)
-			e.table(result.Table.Grid, rows)
+			e.Raw(`{"resultType":"matrix","result":`)
+			e.Table(result.Table.Grid, rows)
 		default:
-			e.raw(`{"resultType":"` + string(value.Type()) + `","result":`)
-			e.value(value)
+			e.Raw(`{"resultType":"` + string(value.Type()) + `","result":`)
+			e.Value(value)
 		}
 		if stats != "" {
-			e.raw(`,"stats":`)
-			e.marshal(map[string]any{
+			e.Raw(`,"stats":`)
+			e.Marshal(map[string]any{
 				"timings": map[string]float64{"evalTotalTime": took.Seconds(), "execTotalTime": took.Seconds()},
 				"fanout":  result.Stats,
 			})
 		}
-		e.raw("}")
+		e.Raw("}")
 	}, warnings, result.Infos)
 }
 

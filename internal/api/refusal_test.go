@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
@@ -25,7 +26,7 @@ func TestA429WaitsToLearnWhetherAShardIsLost(t *testing.T) {
 		n := query.New(query.Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), Now: time.Now})
 		t.Cleanup(func() { c.Heal(); n.Close(); peers.Close() })
 		require.Eventually(t, n.Ready, time.Minute, 10*time.Millisecond)
-		s := &server{Config: Config{Query: n, Pool: pool, Timeout: time.Minute, Now: time.Now}, spooler: &spooler{pool: pool}, forms: upload.NewSet(1 << 20)}
+		s := &server{Config: Config{Query: n, Pool: pool, Timeout: time.Minute, Now: time.Now}, spooler: response.NewSpooler(pool, "", nil, 0), forms: upload.NewSet(1 << 20)}
 		refuse := func(target string, status int, within time.Duration) {
 			w, sent := httptest.NewRecorder(), time.Now()
 			s.serve(func(c *call) error {

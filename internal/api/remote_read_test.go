@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 )
@@ -30,8 +31,8 @@ func noise(samples int) promql.Series {
 
 func callWith(t *testing.T, memory int64) *call {
 	pool := budget.NewPool("test", memory)
-	c := &call{header: http.Header{}, account: pool.Open(), body: (&spooler{pool: pool, dir: t.TempDir(), disk: new(Disk), diskLimit: 1 << 30}).open(t.Context(), budget.Bulk)}
-	t.Cleanup(c.body.close)
+	c := &call{header: http.Header{}, account: pool.Open(), body: response.NewSpooler(pool, t.TempDir(), new(response.Disk), 1<<30).Open(t.Context(), budget.Bulk)}
+	t.Cleanup(c.body.Close)
 	return c
 }
 
@@ -42,7 +43,7 @@ func TestALongSeriesComesInFramesThatAClientTakes(t *testing.T) {
 		c, s, w := callWith(t, 1<<30), noise(samples), httptest.NewRecorder()
 		require.NoError(t, c.replyChunks([]promql.Matrix{nil, {s}}, limit))
 		require.Zero(t, c.account.Held())
-		c.body.send(w)
+		c.body.Send(w)
 
 		var got []promql.FPoint
 		frames := 0

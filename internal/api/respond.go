@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/api/deflate"
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
@@ -36,7 +37,7 @@ type call struct {
 	sent     time.Time      // when it reached this machine
 	payer    *running.Query // for its reads, if it has any
 	account  *budget.Account
-	body     *spool
+	body     *response.Spool
 	err      error     // the first bad parameter
 	deadline time.Time // once it reads from the stores
 }
@@ -57,22 +58,22 @@ func (s *server) serveAs(class budget.Class, e endpoint) http.HandlerFunc {
 			writeFailure(w, err)
 			return
 		}
-		c := &call{Request: r, sent: time.Now().Add(-unread), tenants: tenants, header: http.Header{}, client: s.clientOf(r), payer: new(running.Query), account: s.Pool.OpenAs(class), body: s.spooler.open(r.Context(), class)}
-		defer c.body.close()
+		c := &call{Request: r, sent: time.Now().Add(-unread), tenants: tenants, header: http.Header{}, client: s.clientOf(r), payer: new(running.Query), account: s.Pool.OpenAs(class), body: s.spooler.Open(r.Context(), class)}
+		defer c.body.Close()
 		r.Body = http.MaxBytesReader(w, s.forms.Body(w, r, c.account), maxForm)
 		arrived := monotonic.Now()
 		err = c.run(e)
 		text := abridge(r.Form.Get("query"))
 		r.Form, r.PostForm, r.MultipartForm = nil, nil, nil // They are no longer reserved, and the client may be slow.
 		if err != nil {
-			c.body.freeMemory()
+			c.body.FreeMemory()
 			s.fail(w, r, text, s.lossOr(c, arrived, err))
 			return
 		}
 		for name, values := range c.header {
 			w.Header()[name] = append(w.Header()[name], values...)
 		}
-		c.body.send(w)
+		c.body.Send(w)
 	}
 }
 
@@ -162,23 +163,12 @@ func (c *call) setSealed(through int64) {
 	c.header.Set("Fanout-Sealed-Through", strconv.FormatInt(through, 10))
 }
 
-var (
-	encoders    = sync.Pool{New: func() any { return new(encoder) }}
-	compressors = sync.Pool{New: func() any { return new(deflate.Writer) }}
-)
+var compressors = sync.Pool{New: func() any { return new(deflate.Writer) }}
 
 // reply spools a successful response in JSON.
-func (c *call) reply(data func(*encoder), warnings, infos []string) error {
+func (c *call) reply(data func(*response.Encoder), warnings, infos []string) error {
 	c.header.Set("Content-Type", "application/json")
-	return c.compress(func(w io.Writer) error {
-		e := encoders.Get().(*encoder)
-		defer encoders.Put(e)
-		e.out, e.err, e.account, e.written, e.piece = w, nil, c.account, 0, 0
-		e.gzip, _ = w.(*deflate.Writer)
-		e.success(data, warnings, infos)
-		e.flush()
-		return e.err
-	})
+	return c.compress(func(w io.Writer) error { return response.Success(w, c.account, data, warnings, infos) })
 }
 
 // compress spools a body, through gzip if the client accepts that. It is best written in large pieces.
@@ -199,7 +189,7 @@ func (c *call) compress(write func(io.Writer) error) error {
 
 // replyWith is reply for data that encoding/json can write.
 func (c *call) replyWith(data any) error {
-	return c.reply(func(e *encoder) { e.marshal(data) }, nil, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(data) }, nil, nil)
 }
 
 func constant(data any) endpoint { return func(c *call) error { return c.replyWith(data) } }

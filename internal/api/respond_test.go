@@ -1,16 +1,15 @@
 package api
 
 import (
-	"io"
 	"net/http/httptest"
 	"net/url"
 	"runtime"
 	"runtime/debug"
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
@@ -65,20 +64,14 @@ func TestADeepQueryLeavesNoStackBehind(t *testing.T) {
 	}, 10*time.Second, time.Millisecond)
 }
 
-func TestTheTextOfALongRowIsReserved(t *testing.T) {
-	grid := steps.Grid{Start: 1_700_000_000_123, Step: 1000, Len: 11_000}
-	rows := []steps.Row{{Floats: slices.Repeat([]float64{1.0 / 3}, grid.Len)}}
-	e := &encoder{out: io.Discard, account: budget.NewPool("node", 1<<30).Open()}
-	e.table(grid, rows)
-	require.NoError(t, e.err)
-	require.InEpsilon(t, cap(e.b)+headBytes*cap(e.heads)+4*cap(e.bounds), e.account.Held(), 0.2)
-}
-
-func TestALongLabelIsEncodedInPieces(t *testing.T) {
-	var out strings.Builder
-	e := &encoder{out: &out}
-	e.label(strings.Repeat("\x01a", 1<<18))
-	require.Less(t, cap(e.b), 2*flushBytes)
-	e.flush()
-	require.True(t, out.String() == `"`+strings.Repeat(`\u0001a`, 1<<18)+`"`)
+func TestOnlyALargeReplyWaitsForACore(t *testing.T) {
+	table := func(rows, points int) *steps.Table {
+		return &steps.Table{Grid: steps.Grid{Len: points}, Rows: make([]steps.Row, rows)}
+	}
+	native := table(1, 1)
+	native.Rows[0].Histograms = make([]*histogram.FloatHistogram, 1)
+	require.True(t, isSmall(table(15, 1008)))
+	for _, large := range []*steps.Table{nil, table(100, 1008), table(5000, 1), native} {
+		require.False(t, isSmall(large))
+	}
 }

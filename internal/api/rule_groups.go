@@ -194,7 +194,7 @@ func (s *server) acceptEdit(c *call, group string, err error) error {
 		return err
 	}
 	s.logChange(c.Request, "a client has changed a rule group", "method", c.Method, "tenant", c.tenants.String(), "namespace", c.PathValue("namespace"), "group", group)
-	c.body.status = http.StatusAccepted
+	c.body.Status = http.StatusAccepted
 	return c.replyWith(nil)
 }
 

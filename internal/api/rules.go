@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/rules"
 )
 
@@ -34,7 +35,7 @@ func (s *server) rules(c *call) error {
 	if c.err != nil {
 		return c.err
 	}
-	return c.reply(func(e *encoder) { e.marshal(data) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(data) }, warnings, nil)
 }
 
 // pageOf returns the groups that group_limit and group_next_token ask for.
@@ -83,7 +84,7 @@ func (s *server) alerts(c *call) error {
 			}
 		}
 	}
-	return c.reply(func(e *encoder) { e.marshal(object{"alerts": alerts}) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(object{"alerts": alerts}) }, warnings, nil)
 }
 
 func (s *server) alertmanagers(c *call) error {

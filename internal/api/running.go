@@ -26,7 +26,7 @@ func (s *server) read(c *call, text string, work func(context.Context) (query.St
 	ctx, stop := context.WithTimeout(s.list(c, text), timeout)
 	defer stop()
 	c.deadline, _ = ctx.Deadline()
-	c.body.deadline = c.deadline
+	c.body.Deadline = c.deadline
 
 	var stats query.Stats
 	var endRead func()

@@ -122,7 +122,11 @@ func (s *Settings) addLimits(table settings.LimitTable, asker tenant.Scope) {
 
 // checkForTenants refuses limits that nothing would apply, and a new heir whose own series would then be out of reach.
 func (s *server) checkForTenants(ctx context.Context, change admin.SettingsChange) error {
-	if len(change.Limits.Values)+len(change.Retentions.Tenants) > 0 && s.Tenants == nil {
+	others := len(change.Retentions.Tenants)
+	if _, named := change.Retentions.Tenants[s.Query.Settings().Heir()]; named { // whose retention a file of overrides may have raised
+		others--
+	}
+	if len(change.Limits.Values)+others > 0 && s.Tenants == nil {
 		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
 	}
 	return s.checkHeir(ctx, change.Tenant)

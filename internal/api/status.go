@@ -139,7 +139,7 @@ type Health struct {
 
 // Health judges every shard.
 func (c ClusterStatus) Health() Health {
-	type tally struct{ holders, serving, sound, leaders int }
+	type tally struct{ holders, serving, sound, leaders, current int }
 	shards := make([]tally, c.Shards+len(c.UnbornShards))
 	for _, s := range c.Stores {
 		for _, r := range s.Replicas {
@@ -154,6 +154,9 @@ func (c ClusterStatus) Health() Health {
 			if r.Leader {
 				t.leaders++
 			}
+			if r.Serving && r.LagSeconds != nil && *r.LagSeconds < stalledLag.Seconds() {
+				t.current++
+			}
 		}
 	}
 	var h Health
@@ -163,7 +166,7 @@ func (c ClusterStatus) Health() Health {
 			h.Moving = append(h.Moving, shard)
 		case t.serving == 0:
 			h.Lost = append(h.Lost, shard)
-		case t.leaders == 0:
+		case t.leaders == 0 && (t.current == 0 || t.serving >= topology.Replicas): // or else a leader that is out of reach feeds a follower
 			h.Leaderless = append(h.Leaderless, shard)
 		case t.sound < topology.Replicas:
 			h.Short = append(h.Short, shard)

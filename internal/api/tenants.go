@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -268,5 +269,5 @@ func (s *server) tenantStatus(c *call) error {
 	slices.SortFunc(all, func(a, b *TenantStatus) int {
 		return cmp.Or(cmp.Compare(b.ActiveSeries, a.ActiveSeries), cmp.Compare(a.Name, b.Name))
 	})
-	return c.reply(func(e *encoder) { e.marshal(all) }, warnings, nil)
+	return c.reply(func(e *response.Encoder) { e.Marshal(all) }, warnings, nil)
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/response"
 	"github.com/fanoutdb/fanout/internal/promql/cardinality"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query"
@@ -54,7 +55,7 @@ func (s *server) tsdbStatus(c *call) error {
 			"labelValueCountByLabelName":  values.Top(limit),
 			"memoryInBytesByLabelName":    tally.BytesByLabel.Top(limit),
 		}
-		return stats, c.reply(func(e *encoder) { e.marshal(status) }, tallyWarnings(estimated, tally.LacksLabels), nil)
+		return stats, c.reply(func(e *response.Encoder) { e.Marshal(status) }, tallyWarnings(estimated, tally.LacksLabels), nil)
 	})
 }
 

@@ -3,9 +3,11 @@ package ingest
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -18,20 +20,19 @@ const shortestAttempt = time.Second
 func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error) {
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(deadline), shortestAttempt))
 	defer cancel()
-	way, size := l.router.leaders.To(l.shard).From(l.seat), 0
-	for _, p := range l.batch {
-		size += p.bytes
-	}
+	way := l.router.leaders.To(l.shard).From(l.seat)
 	err = way.Attempt(ctx, &l.leader, func(ctx context.Context) error {
-		if size > reserveStep { // the batch may take that much, and the link makes a copy
-			l.seat.GiveUp()
-			account := l.router.pool.Open()
-			defer account.Close()
-			if err := account.Reserve(2 * int64(size)); err != nil {
-				return err
-			}
-		}
+		var account *budget.Account
+		defer func() { account.Close() }()
 		for {
+			if size := encodedBytes(l.batch); size > reserveStep {
+				l.seat.GiveUp() // Reserving may wait for the collector.
+				account.Close()
+				account = l.router.pool.Open()
+				if err := account.Reserve(2 * int64(size)); err != nil { // The link makes a copy.
+					return err
+				}
+			}
 			reply, err := way.Hedge(ctx, l.leader, write.MethodCommit, l.encode(l.batch))
 			if err != nil {
 				return err
@@ -67,18 +68,25 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 	return receipt, err
 }
 
-// encode returns a batch of parts.
-func (l *shardQueue) encode(parts []*part) []byte {
-	size := 0
+// encodedBytes returns about how large a batch is, with the series that are marked unknown so far.
+func encodedBytes(parts []*part) (size int) {
 	for _, p := range parts {
-		if p.unknown+p.histograms > 0 {
+		switch {
+		case p.unknown+p.histograms+len(p.exemplars) > 0:
 			size += p.bytes
-		} else {
-			size += min(p.bytes, p.records*(recordBytes+len(samples.Digest{})))
+		case len(p.run.B) > 0:
+			size += p.request.pulseBytes + len(p.run.B) + binary.MaxVarintLen64
+		default:
+			size += min(p.bytes, p.request.pulseBytes+p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
-	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts), Placement: placementOf(parts)}
-	batch := write.NewBatch(l.shard, origin, size)
+	return size
+}
+
+// encode returns a batch of parts.
+func (l *shardQueue) encode(parts []*part) []byte {
+	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts), Placement: placementOf(parts), Relabelled: relabelledOf(parts)}
+	batch := write.NewBatch(l.shard, origin, encodedBytes(parts))
 	for _, p := range parts {
 		p.appendTo(batch)
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 	"github.com/fanoutdb/fanout/internal/cluster/transport/transporttest"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // A leader that has lost its followers says for seconds that it leads, and answers sooner than one in another zone.
@@ -104,7 +105,7 @@ func behindReplies(t *testing.T, slow []string, link func(*transport.Peers, stri
 	require.Less(t, time.Since(began), 2*time.Second)
 }
 
-func TestAWriteGoesRoundALinkThatIsClogged(t *testing.T) {
+func TestAWriteGoesRoundALinkThatIsCongested(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) { behindReplies(t, []string{"leader"}, (*transport.Peers).Apart) })
 }
 
@@ -125,8 +126,8 @@ func (c forgottenConn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
-// No poll finds out that the links of writes are dead, and an idle one is pinged only every 2.5 s.
-func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
+// stallBehindAFirewall returns how long a write takes at most, when a firewall has just forgotten all links.
+func stallBehindAFirewall(t *testing.T) (longest time.Duration) {
 	for idle := 100 * time.Millisecond; idle < 3*time.Second; idle += 400 * time.Millisecond {
 		bubble.Test(t, func(t *testing.T) {
 			network, forgotten := new(transporttest.Network), time.Now().Add(idle)
@@ -136,9 +137,21 @@ func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
 			})
 			time.Sleep(time.Until(forgotten))
 			requireStatus(t, http.StatusNoContent, c.write(point("a", forgotten.UnixMilli(), 1)))
-			require.Less(t, time.Since(forgotten), 6*time.Second)
+			longest = max(longest, time.Since(forgotten))
 		})
 	}
+	return longest
+}
+
+// No poll finds out that the links of writes are dead, and an idle one is pinged only every 2.5 s.
+func TestAWriteGivesUpAllDeadLinksAtOnce(t *testing.T) {
+	require.Less(t, stallBehindAFirewall(t), 6*time.Second)
+}
+
+// A link is dialled anew only after 5 s of silence.
+func TestKnownAFirewallThatForgetsTheLinksStallsNoWrite(t *testing.T) {
+	longest := stallBehindAFirewall(t)
+	known.Bug(t, "K57", func(t known.T) { require.Less(t, longest, 5*time.Second) })
 }
 
 // The node's copy of the topology is late.

@@ -71,11 +71,14 @@ func (r *request) addStandIn(of int32, source pairs.Source) (int32, error) {
 	source.StandIn = true
 	key := samples.SetLabel(slices.Clone(r.at(original.key)), name, other)
 	key = samples.SetLabel(key, pairs.StoredLabel, source.Value())
-	if err := r.reserve(seriesBytes + int64(len(key)) + r.beginRun(route.TargetOf(key))); err != nil {
+	if err := r.reserve(seriesBytes + int64(len(key)) + r.beginRun(route.TargetOf(key), len(r.series))); err != nil {
 		return 0, err
 	}
 	hash := original.hash - topology.HashName(name).With(label(name)) + topology.HashName(name).With(other)
 	r.series, r.standsFor = append(r.series, requestSeries{key: r.keep(key), hash: hash, place: hash, standIn: true}), append(r.standsFor, of)
+	if hash := r.sentHash(of); hash != 0 {
+		r.noteSentAs(hash)
+	}
 	return int32(len(r.series) - 1), nil
 }
 

@@ -14,20 +14,16 @@ import (
 // Decoding a request keeps a core for milliseconds, and Go's run queue knows no priorities. If all requests that have
 // arrived were decoded at once, a cached panel would wait for all of them at each of its steps. So would the batches of those that are
 // decoded, which hold ten times their bodies meanwhile. So requests wait for a turn while they are still compressed, and
-// reads keep some cores to themselves (journal 910).
-const (
-	// A turn ends after longestTurn, so that a large request, or one that waits for something else, holds up no other.
-	longestTurn = 50 * time.Millisecond
-	// Writes take the readers' cores too once one has waited for sharingPatience, or if no read has come for readersStay.
-	sharingPatience, readersStay = 100 * time.Millisecond, time.Second
-)
+// the node's spare threads stay free for all else (load.AddSpareThreads; journal 910 and 1010).
+//
+// A turn ends after longestTurn, so that a large request, or one that waits for something else, holds up no other.
+const longestTurn = 50 * time.Millisecond
 
 var errNoCore = failure.New(failure.Busy, "this node has no core to decode these samples, so send them again")
 
 // coreTurns lets only as many requests be decoded at once as there are cores for them, in their order of arrival.
 type coreTurns struct {
-	cores, forReads int
-	readWithin      func(time.Duration) bool // may be nil
+	cores int
 
 	mu      sync.Mutex
 	taken   int
@@ -37,11 +33,6 @@ type coreTurns struct {
 type turnWaiter struct {
 	since time.Time
 	begun chan struct{}
-}
-
-func newCoreTurns(readWithin func(time.Duration) bool) *coreTurns {
-	cores := runtime.GOMAXPROCS(0)
-	return &coreTurns{cores: cores, forReads: min((cores+3)/4, cores-1), readWithin: readWithin}
 }
 
 // await waits for a turn, at most as long as a write waits for its shards. The caller must call end, and may do so again.
@@ -105,9 +96,6 @@ func (c *coreTurns) leave() {
 func (c *coreTurns) release() {
 	for len(c.waiting) > 0 && c.taken < c.cores {
 		w := c.waiting[0]
-		if c.taken >= c.cores-c.forReads && time.Since(w.since) < sharingPatience && c.readWithin != nil && c.readWithin(readersStay) {
-			return
-		}
 		c.waiting[0], c.waiting = nil, c.waiting[1:]
 		c.taken++
 		close(w.begun)

@@ -37,22 +37,14 @@ func decodeAll(t *testing.T, c *coreTurns, requests int) (began []time.Duration,
 	return began, beside
 }
 
-func TestReadsKeepSomeCoresUntilWritesHaveWaited(t *testing.T) {
-	for _, reads := range []bool{false, true} {
-		bubble.Test(t, func(t *testing.T) {
-			began, beside := decodeAll(t, &coreTurns{cores: 4, forReads: 1, readWithin: func(time.Duration) bool { return reads }}, 100)
-			require.IsNonDecreasing(t, began)
-			early := 0
-			for i := range began {
-				require.LessOrEqual(t, beside[i], 4)
-				if began[i] < sharingPatience {
-					early++
-				}
-			}
-			require.Equal(t, map[bool]int{false: 40, true: 30}[reads], early)
-			require.LessOrEqual(t, began[99], 280*time.Millisecond, "a backlog gets all cores")
-		})
-	}
+func TestABacklogTakesAllCoresAndNoMore(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		began, beside := decodeAll(t, &coreTurns{cores: 4}, 100)
+		for i := range began {
+			require.LessOrEqual(t, beside[i], 4)
+			require.Equal(t, time.Duration(i/4)*10*time.Millisecond, began[i])
+		}
+	})
 }
 
 func TestALongTurnHoldsUpNoOther(t *testing.T) {
@@ -83,7 +75,7 @@ func TestOnlyDecodingTakesATurn(t *testing.T) {
 			return fmt.Sprint(turns.taken, " taken, ", len(turns.waiting), " waiting")
 		}
 		requireStatus(t, 204, p.send(p.slow))
-		turns.cores, turns.forReads = 1, 0
+		turns.cores = 1
 		end, err := turns.await(t.Context())
 		require.NoError(t, err)
 		p.slow.cutOff.Store(true)
@@ -106,7 +98,7 @@ func (n *strainedNode) queueTurns(t *testing.T, length time.Duration) {
 	turns := n.router.turns
 	turns.mu.Lock()
 	defer turns.mu.Unlock()
-	turns.cores, turns.forReads = 1, 0
+	turns.cores = 1
 	for range length / longestTurn {
 		go func() {
 			for t.Context().Err() == nil {

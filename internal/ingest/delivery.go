@@ -26,7 +26,8 @@ func (r *Router) deliver(samples *request) error {
 	if err := r.write(samples); err != nil || len(samples.samples) == 0 {
 		return err
 	}
-	d := samples.delivery()
+	d := samples.delivery
+	d.PutOff = samples.resend == errTakeoverWaits
 	r.seal.Delivered(d.Newest)
 	if watcher := r.watcher.Load(); watcher != nil {
 		(*watcher)(d)
@@ -34,8 +35,8 @@ func (r *Router) deliver(samples *request) error {
 	return nil
 }
 
-// delivery describes a request that its shards have answered.
-func (r *request) delivery() Delivery {
+// noteDelivery reads a request that has just been split. By the time that its shards answer, it has left the processor's caches.
+func (r *request) noteDelivery() {
 	d := Delivery{Queue: math.MaxUint64, Oldest: math.MaxInt64, Newest: math.MinInt64}
 	for i := range r.samples {
 		s := &r.samples[i]
@@ -50,6 +51,5 @@ func (r *request) delivery() Delivery {
 		}
 		d.Queue = min(d.Queue, hash)
 	}
-	d.PutOff = r.resend == errTakeoverWaits
-	return d
+	r.delivery = d
 }

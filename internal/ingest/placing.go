@@ -74,14 +74,14 @@ type targetRun struct {
 	first int32
 }
 
-// beginRun is called before a series is added, and returns the bytes to reserve.
-func (r *request) beginRun(t route.Target) int64 {
+// beginRun is called before its first series is added, and returns the bytes to reserve.
+func (r *request) beginRun(t route.Target, first int) int64 {
 	hadJob := r.counted.target.Job != 0
 	if r.counted.target = t; t.Job == 0 && !hadJob {
 		return 0
 	}
 	if r.phase != counting {
-		r.runs = append(r.runs, targetRun{t, int32(len(r.series))})
+		r.runs = append(r.runs, targetRun{t, int32(first)})
 	}
 	return int64(unsafe.Sizeof(targetRun{})) * 5 / 4
 }

@@ -57,7 +57,23 @@ func (l *shardQueue) submit(p *part) {
 	}
 	if !l.running {
 		l.running = true
-		go l.run()
+		select {
+		case l.router.idle <- l:
+		default:
+			go l.router.runQueues(l)
+		}
+	}
+}
+
+// runQueues runs one queue after another, since a new goroutine would grow its stack for each run. There are about as many as queues.
+func (r *Router) runQueues(l *shardQueue) {
+	for {
+		l.run()
+		select {
+		case l = <-r.idle:
+		case <-r.ctx.Done():
+			return
+		}
 	}
 }
 

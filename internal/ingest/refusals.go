@@ -23,7 +23,7 @@ const (
 
 // reasonNames are the values of the metric's reason label.
 var reasonNames = func() [invalid + 1]string {
-	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Deleted: "deleted", write.Standby: "other_sender", write.HALimit: "series_limit", overTenantLimit: "series_limit", invalid: "invalid"}
+	names := [...]string{write.Sealed: "sealed", write.TooNew: "too_new", write.Conflict: "conflict", write.Expired: "expired", write.Deleted: "deleted", write.Standby: "other_sender", write.HALimit: "series_limit", overTenantLimit: "series_limit", write.Merged: "invalid", invalid: "invalid"}
 	for reason := range write.Reasons {
 		if _, _, ok := reason.Limit(); ok {
 			names[reason] = "series_limit"
@@ -121,6 +121,8 @@ func (p *part) explain(reason write.Reason, key []byte) string {
 		return "is in conflict with a stored sample, which has another value and stays: check for two senders with the same labels, or an HA pair with no replica label"
 	case write.Deleted:
 		return "is no newer than the last sample of a deleted series, so it may be a late copy of that: if it is meant, send it to /api/v1/backfill"
+	case write.Merged:
+		return "has the labels of another series once the tenant's relabelling is done, which would merge the two: drop the whole series, or keep a label that tells them apart"
 	case write.Standby:
 		return "is from an HA group, and its target has another sender's samples at that time, which stay: leave that time out, or pass --skip-refused to `fanout import`"
 	case write.HALimit:

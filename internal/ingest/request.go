@@ -71,6 +71,8 @@ type request struct {
 	bytes   []byte // keys and histograms
 	encoded []byte // the parts' runs
 
+	sentHashes []uint64 // beside series, as far as the last that relabelling has changed
+
 	exemplars sentExemplars
 	metadata  heldMetadata
 
@@ -84,6 +86,8 @@ type request struct {
 	pulseBytes     int               // of those
 	standsFor      []int32           // beside the last series, which are stand-ins
 	standInSamples int               // they are the last
+
+	delivery Delivery
 
 	ruling
 	conflict bool // one of the ruler's samples met another value
@@ -100,6 +104,7 @@ type request struct {
 // so the charge is the same in every phase.
 type count struct {
 	series, samples, bytes int            // the lengths that the request's lists need
+	lastChanged            int            // the value of series at the last that relabelling has changed
 	spelled, nextCheck     int            // see Spell
 	charged                [512]uint64    // see recall
 	sender                 *decode.Sender // of the last series, if it has one
@@ -191,7 +196,7 @@ func (r *request) Fill(read func() error) error {
 	r.series, r.samples, r.bytes = slices.Grow(r.series[:0], r.counted.series), slices.Grow(r.samples[:0], r.counted.samples), slices.Grow(r.bytes[:0], r.counted.bytes)
 	r.runs = r.runs[:0]
 	r.used, r.counted, r.refusals, r.senders, r.senderNumbers = 0, count{}, refused, nil, nil
-	r.digested = 0
+	r.digested, r.sentHashes = 0, nil
 	return read()
 }
 
@@ -254,11 +259,15 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	r.counted.series++
 	r.counted.bytes += len(s.Key)
 	size := seriesBytes + int64(len(s.Key))
+	if s.SentAs != 0 {
+		size += sentAsBytes * int64(r.counted.series-r.counted.lastChanged)
+		r.counted.lastChanged = r.counted.series
+	}
 	if s.From != r.counted.sender {
 		size += r.counted.chargeSender(s.From)
 	}
 	if target := (route.Target{Job: s.JobHash, Hash: s.TargetHash}); target != r.counted.target {
-		size += r.beginRun(target)
+		size += r.beginRun(target, len(r.series))
 	}
 	if r.counted.series <= len(r.open) { // a shard's first part; its others take under a thousandth of their samples
 		size += partBytes
@@ -269,13 +278,53 @@ func (r *request) StartSeries(s *decode.Series) (err error) {
 	r.series = append(r.series, requestSeries{})
 	series := &r.series[len(r.series)-1]
 	series.key, series.hash, series.place, series.mayHaveCounterpart = r.keep(s.Key), s.Hash, s.Hash, s.MayHaveCounterpart
+	if s.SentAs != 0 {
+		r.noteSentAs(s.SentAs)
+	}
 	if s.From != nil {
 		series.sender, err = r.senderOf(s.From)
 	}
-	if len(r.series)-r.digested == digestedAtOnce {
-		r.digestSeries()
-	}
+	r.digestSome()
 	return err
+}
+
+// KeyRoom lends the end of the request's bytes.
+func (r *request) KeyRoom() []byte { return r.bytes[len(r.bytes):cap(r.bytes)] }
+
+// AddRows charges what StartSeries and Add would.
+func (r *request) AddRows(rows []decode.Row) error {
+	c, keyBytes := &r.counted, rows[len(rows)-1].KeyEnd
+	if err := r.Spell(keyBytes); err != nil {
+		return err
+	}
+	each := seriesBytes + sampleBytes
+	if c.sender != nil {
+		each += pulseBytes
+	}
+	size := int64(len(rows))*each + int64(keyBytes) + partBytes*int64(min(len(rows), max(len(r.open)-c.series, 0)))
+	c.series, c.samples, c.bytes = c.series+len(rows), c.samples+len(rows), c.bytes+keyBytes
+	first := len(r.series)
+	for i := range rows {
+		if job, hash := rows[i].Target(); job != c.target.Job || hash != c.target.Hash {
+			size += r.beginRun(route.Target{Job: job, Hash: hash}, first+i)
+		}
+	}
+	if err := r.reserve(size); err != nil || r.phase == counting {
+		return err
+	}
+	sender, base, firstSample := r.series[first-1].sender, int32(len(r.bytes)), len(r.samples)
+	r.bytes = r.bytes[:len(r.bytes)+keyBytes]
+	r.series, r.samples = slices.Grow(r.series, len(rows))[:first+len(rows)], slices.Grow(r.samples, len(rows))[:firstSample+len(rows)]
+	series, samples, start := r.series[first:][:len(rows)], r.samples[firstSample:][:len(rows)], base
+	clear(series)
+	clear(samples)
+	for i := range rows {
+		row, s, end := &rows[i], &series[i], base+int32(rows[i].KeyEnd)
+		s.key, s.hash, s.place, s.sender, s.mayHaveCounterpart = span{start, end}, row.Hash, row.Hash, sender, row.MayHaveCounterpart()
+		samples[i].t, samples[i].f, samples[i].series, start = row.T, row.F, int32(first+i), end
+	}
+	r.digestSome()
+	return nil
 }
 
 func (r *request) Account() *budget.Account { return r.account }
@@ -340,14 +389,23 @@ func (r *request) reserveMore() error {
 	return nil
 }
 
+// digestSome follows new series. It leaves those that would not fill a Digester.
+func (r *request) digestSome() {
+	if left := len(r.series) - r.digested; left >= digestedAtOnce {
+		r.digestUpTo(len(r.series) - left%digestedAtOnce)
+	}
+}
+
 // digestSeries gives a digest to each series that lacks one.
-func (r *request) digestSeries() {
+func (r *request) digestSeries() { r.digestUpTo(len(r.series)) }
+
+func (r *request) digestUpTo(end int) {
 	var digester samples.Digester
-	for i := r.digested; i < len(r.series); i++ {
+	for i := r.digested; i < end; i++ {
 		digester.Add(r.at(r.series[i].key), &r.series[i].digest)
 	}
 	digester.Flush()
-	r.digested = len(r.series)
+	r.digested = end
 }
 
 // split deals the samples into parts. Before cluster version 4, those of HA senders must have their verdicts.
@@ -356,23 +414,45 @@ func (r *request) split() {
 	if len(r.parts) == 0 {
 		r.parts = slices.Grow(r.parts, min(len(r.series), len(r.open)))
 	}
-	var p *part
-	dealt := int32(-1) // the series that p is for
-	for i := range r.samples {
-		s := &r.samples[i]
-		series := &r.series[s.series]
+	for i := 0; i < len(r.samples); i = r.dealFloats(i + 1) {
+		series := &r.series[r.samples[i].series]
 		if series.sender != 0 {
 			r.senders[series.sender-1].samples++
 			if r.batch != nil && r.leftOutByRuling(i) {
 				continue
 			}
 		}
-		if s.series != dealt || p.bytes >= maxPartBytes {
-			p, dealt = r.partOf(series), s.series
-		}
-		p.link(int32(i))
+		r.partOf(series).link(int32(i))
 	}
 	r.encodeParts()
+	r.noteDelivery()
+}
+
+// dealFloats is split's loop for the samples from i on, as long as they are floats that need no ruling, and that a begun part has room for.
+// It returns the first that it leaves.
+func (r *request) dealFloats(i int) int {
+	samples, series, parts, open, layout := r.samples[:r.sentSamples()], r.series, r.parts, r.open, r.layout
+	for ; r.batch == nil && i < len(samples); i++ {
+		s := &samples[i]
+		own := &series[s.series]
+		n := open[layout.Owner(own.place)]
+		if n == 0 || own.state != placed || s.histogram != (span{}) {
+			break
+		}
+		p := &parts[n-1]
+		if p.records == 0 || p.bytes >= maxPartBytes {
+			break
+		}
+		if s.series != samples[i-1].series {
+			p.bytes += int(own.key.end - own.key.start)
+		}
+		if own.sender != 0 {
+			r.senders[own.sender-1].samples++
+		}
+		samples[p.last].next = int32(i)
+		p.last, p.records, p.bytes = int32(i), p.records+1, p.bytes+recordBytes
+	}
+	return i
 }
 
 // openPart returns a part for a shard that has room for more.

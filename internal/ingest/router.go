@@ -25,6 +25,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/base/load"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -82,8 +83,6 @@ type Config struct {
 	CoreWaits func() (count uint64, total time.Duration)
 	// Starved, unless it is nil, is called a few times a second while writes are slow for want of cores.
 	Starved func()
-	// ReadWithin, unless it is nil, reports whether this node has had a client's read in the last so long.
-	ReadWithin func(time.Duration) bool
 	// With a Server, this node can hand requests off to the other query nodes of the Topology, and takes theirs.
 	Name     string
 	Server   *transport.Server
@@ -114,6 +113,7 @@ type Router struct {
 	watcher    atomic.Pointer[func(Delivery)]
 
 	writeQueues, backfillQueues perShard[shardQueue]
+	idle                        chan *shardQueue // see runQueues
 	pacer                       *pacer
 	pulse                       pulse
 	knownPulses                 knownPulses
@@ -152,11 +152,12 @@ func New(config Config) *Router {
 		metadata:   config.Metadata,
 		roster:     roster{reports: map[[3]string]SenderReport{}},
 		pacer:      newPacer(func() int { return splits.Layout().Len() }),
+		idle:       make(chan *shardQueue),
 		flows:      flows{byKey: map[flowKey]flow{}},
 		complain:   rate.Sometimes{Interval: 10 * time.Second},
 		strain:     strainMeter{coreWaits: config.CoreWaits},
 		starved:    config.Starved,
-		turns:      newCoreTurns(config.ReadWithin),
+		turns:      &coreTurns{cores: load.Cores()},
 
 		awaitVersion:    config.AwaitVersion,
 		complainOfDelay: rate.Sometimes{Interval: 5 * time.Second},

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	runtimemetrics "runtime/metrics"
 	"sync"
 	"time"
 )
@@ -23,18 +22,6 @@ const (
 type strain struct {
 	took     time.Duration // on average; 0 if the node has had too few to tell
 	coreWait time.Duration // the mean time from when a goroutine is ready until it runs, with its part of the wait for a turn (cores.go)
-}
-
-// CoreWaits is a Config.CoreWaits for a node that has its process to itself.
-func CoreWaits() (count uint64, total time.Duration) {
-	sample := []runtimemetrics.Sample{{Name: "/sched/latencies:seconds"}}
-	runtimemetrics.Read(sample)
-	waits := sample[0].Value.Float64Histogram()
-	for i, n := range waits.Counts {
-		count += n
-		total += time.Duration(n) * time.Duration(max(waits.Buckets[i], 0)*float64(time.Second))
-	}
-	return count, total
 }
 
 // A strainMeter costs nothing while no request comes.

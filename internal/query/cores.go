@@ -2,21 +2,10 @@ package query
 
 import (
 	"context"
-	"runtime"
-	"runtime/metrics"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/query/admit"
 )
-
-// ShortOfCores is a Config.ShortOfCores for a node that has its process to itself. It reports whether far more
-// goroutines wait for a core than one request can have.
-func ShortOfCores() bool {
-	const each, spare = 8, 16
-	waiting := []metrics.Sample{{Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(waiting)
-	return waiting[0].Value.Uint64() > uint64(each*runtime.GOMAXPROCS(0)+spare)
-}
 
 // AwaitStart waits until this node's cores can take another of a client's reads, which reached its machine at some time. That of a look-up has only its options.
 func (n *Node) AwaitStart(ctx context.Context, r Request, sent time.Time) error {
@@ -41,4 +30,9 @@ func (n *Node) Overloaded(arrived time.Time) bool {
 	}
 	at := n.overloadedAt.Load()
 	return at != nil && !at.Before(arrived) || n.queue.Overloaded(arrived)
+}
+
+// AwaitCore waits until this node has a core to spare for a client's reply. The caller must call done.
+func (n *Node) AwaitCore(ctx context.Context, o Options) (done func(), _ error) {
+	return n.queue.AwaitCore(ctx, o.Tenants, o.Client)
 }

@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/load"
 	"github.com/fanoutdb/fanout/test/known"
 )
 
 // AX2.
 func TestATimeoutOnANodeThatIsShortOfCoresIsAnOverload(t *testing.T) {
 	_, n := start(t)
-	n.config.ShortOfCores = ShortOfCores
+	n.config.ShortOfCores = load.ShortOfCores
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	arrived := time.Now()
 	var all sync.WaitGroup

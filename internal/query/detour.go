@@ -8,7 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
-// Two clogged links, to an owner and to the store in this node's zone, look just like a network that is full. Only a
+// Two congested links, to an owner and to the store in this node's zone, look just like a network that is full. Only a
 // read tells them apart. So a query that has waited for detourAfter takes a detour: it is computed here, one at a time.
 // A quick one lets the next go. One that takes as long again has met a full network, and none follows for detourRest.
 const detourAfter, detourRest = 3 * time.Second, 30 * time.Second
@@ -20,7 +20,7 @@ func (q *prepared) waitsForOwner(ctx context.Context) func(*transport.Peer) bool
 		if !n.worthWaitingFor(owner) {
 			return false
 		}
-		mayHelp := time.Since(asked) >= detourAfter && owner.Flow() >= transport.Clogged && slices.ContainsFunc(n.echoStores(), isClear)
+		mayHelp := time.Since(asked) >= detourAfter && owner.Flow() >= transport.Congested && slices.ContainsFunc(n.echoStores(), isClear)
 		return !mayHelp || !q.takeDetour(ctx)
 	}
 }

@@ -1,13 +1,17 @@
 package query
 
 import (
+	"cmp"
 	"context"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
+	"github.com/fanoutdb/fanout/internal/query/admit"
 )
 
 // methodOverloaded asks a query node whether other work explains a wait of some length. An empty reply says no.
@@ -49,4 +53,43 @@ func (n *Node) putOff(ticket scatter.Ticket) {
 			}
 		}()
 	}
+}
+
+// withPatience ends a request that has waited too long in an overload, however many computations on however many
+// nodes it has waited for. It is for those whose computations go on without them.
+func (n *Node) withPatience(ctx context.Context) (_ context.Context, stop func()) {
+	began := time.Now()
+	return CancelWhen(ctx, time.Second, func() error {
+		if waited := time.Since(began); waited >= admit.GiveUpAfter && n.queue.PressedWithin(admit.OverloadMemory) {
+			return failure.New(failure.Shed, "the cluster is too busy to answer this query within %s, but its computation goes on: try again", waited.Round(time.Second))
+		}
+		return nil
+	})
+}
+
+// CancelWhen returns a context that ends with the first error of cause, which it calls every so often.
+func CancelWhen(ctx context.Context, every time.Duration, cause func() error) (_ context.Context, stop func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	var check func()
+	check = func() {
+		if err := cause(); err != nil {
+			cancel(err)
+		} else if ctx.Err() == nil {
+			time.AfterFunc(every, check)
+		}
+	}
+	timer := time.AfterFunc(every, check)
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// Refusal returns what to tell the client of a read that was refused as too busy, with err. That is the loss of a shard,
+// if there was one when the read arrived. So it may wait for the stores' next reports, but only while a refusal is timely.
+func (n *Node) Refusal(ctx context.Context, arrived time.Time, err error) error {
+	const timely = 1800 * time.Millisecond
+	ctx, cancel := context.WithTimeout(ctx, timely-monotonic.Since(arrived))
+	defer cancel()
+	return cmp.Or(n.LostSince(ctx, arrived), err)
 }

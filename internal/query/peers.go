@@ -38,13 +38,13 @@ func (n *Node) others() (peers []*transport.Peer) {
 }
 
 // worthWaitingFor reports whether work is better left to another query node than done here. It is not if that node is
-// silent. Nor is it if the link to it or its links to the stores are clogged, but only while this node's own are
+// silent. Nor is it if the link to it or its links to the stores are congested, but only while this node's own are
 // clear: to read the same again over links that are no better would only fill them further.
 func (n *Node) worthWaitingFor(peer *transport.Peer) bool {
 	if peer.Probe() >= transport.Silent {
 		return false
 	}
-	if max(peer.Flow(), peer.Onward()) < transport.Clogged {
+	if max(peer.Flow(), peer.Onward()) < transport.Congested {
 		return true
 	}
 	peer.Echo() // or its last word would stand for ever
@@ -92,9 +92,9 @@ func (n *Node) serveEcho(context.Context, []byte) ([]byte, error) {
 	return []byte{byte(flows[(len(flows)-1)/2])}, nil
 }
 
-// answers reports whether the peer answers pings, over a link that is not clogged.
+// answers reports whether the peer answers pings, over a link that is not congested.
 func answers(peer *transport.Peer) bool {
-	return peer.Probe() < transport.Silent && peer.Flow() < transport.Clogged
+	return peer.Probe() < transport.Silent && peer.Flow() < transport.Congested
 }
 
 // callWhile waits for another query node's reply for as long as wait says so.

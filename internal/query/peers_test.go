@@ -65,7 +65,7 @@ func askPanels(ctx context.Context, n *Node) (longest time.Duration, _ error) {
 	return longest, nil
 }
 
-func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
+func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreCongested(t *testing.T) {
 	for name, slow := range map[string]map[string][]string{
 		"to this node":       {"query-0": {"query-1"}},
 		"to the stores":      {"query-1": stores},
@@ -90,7 +90,7 @@ func TestAQueryDoesNotWaitForAnOwnerWhoseLinksAreClogged(t *testing.T) {
 }
 
 // AM2. The links to the other zones' stores are clear, but so they are when this node's network is full.
-func TestAQueryDoesNotWaitForACloggedOwnerBesideACloggedStore(t *testing.T) {
+func TestAQueryDoesNotWaitForACongestedOwnerBesideACongestedStore(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		var throttle transporttest.Throttle
 		nodes := startPair(t, &throttle, map[string][]string{"query-0": {"query-1", "store-0"}})
@@ -134,7 +134,7 @@ func TestAnOwnersRefusalIsPassedOnUnlessThisNodeHasRoom(t *testing.T) {
 				}
 				time.Sleep(2 * time.Second)
 
-				throttle.Set(true) // for too short a time to clog a link
+				throttle.Set(true) // for too short a time to congest a link
 				for range 2 {      // The first ends a read that began before. The second's error is a backlog.
 					for _, n := range nodes {
 						for _, store := range stores {

@@ -14,6 +14,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
 
 // A book is the truth about one shard, as clients and machines have seen it.
@@ -250,20 +252,40 @@ func (p *process) audit() {
 	}
 }
 
-// confirmed returns the last index for which a store in every zone would confirm
-// a backfill now. Any three will do, since a query node may have any topology.
+// confirmed returns the last index for which a backfill would be confirmed now: by a store in every zone, since
+// a query node may have any topology, or during a move by all the holders that one of them names.
 func (w *world) confirmed(shard int) uint64 {
 	var zones [3]uint64
+	confirms, named := map[string]uint64{}, []topology.Committed(nil)
 	for i, s := range w.stores {
 		if s.process == nil || s.process.group(shard) == nil {
 			continue
 		}
 		g := s.process.group(shard)
-		if status, has := g.Status(), g.machine.(*simMachine).index; status.Serving && status.Removing == "" && has <= status.Applied {
+		status, has := g.Status(), g.machine.(*simMachine).index
+		if !status.Serving || status.Unaware != "" || has > status.Applied {
+			continue
+		}
+		if b, born := g.log.births().of(shard); born && w.confirmed(b.parent) < b.Index {
+			return 0
+		}
+		if status.Removing == "" {
 			zones[i%3] = max(zones[i%3], has)
 		}
+		confirms[s.name] = has
+		if slices.Contains(status.Holders.Stores(), s.name) {
+			named = append(named, status.Holders)
+		}
 	}
-	return slices.Min(zones[:])
+	last := slices.Min(zones[:])
+	for _, holders := range named {
+		all := uint64(math.MaxUint64)
+		for _, name := range holders.Stores() {
+			all = min(all, confirms[name])
+		}
+		last = max(last, all)
+	}
+	return last
 }
 
 // write sends one write to each store that claims to lead a shard.

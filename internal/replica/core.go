@@ -56,7 +56,6 @@ type core struct {
 	lateness    time.Duration // see noteLateness
 	strain      time.Duration // see noteStrain
 	stepTimes   stepTimes
-	naps        napper
 	publishedAt atomic.Int64 // the uptime at which the groups last published their status
 	// reached is set by any goroutine that hears from a query node. Each tick moves it to reachedAt.
 	reached   atomic.Bool

@@ -70,7 +70,7 @@ func (g *Group) heardLeader(age int) {
 func (g *Group) tickElection() {
 	if g.leadsThisTerm() {
 		g.tickLeader()
-	} else if g.raft != nil && !g.leads() && !g.core.naps.napping.Load() { // A silent leader ends the nap.
+	} else if g.raft != nil && !g.leads() {
 		g.tickFollower()
 	}
 }

@@ -321,6 +321,7 @@ func (g *Group) publish() {
 	if holders := g.log.configuration().holders; !s.Holders.Is(holders) {
 		s.Holders = topology.CommittedTo(holders)
 	}
+	s.Unaware = g.log.configuration().unaware()
 	s.Risk, s.ErasedThrough = g.whyAtRisk(), g.erasedThrough
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
@@ -370,7 +371,7 @@ func (g *Group) whyNotServing() string {
 		return fmt.Sprintf("waiting for the shard's time: from a running replica, or from two stores whose clocks are within %s", clockTolerance)
 	case !g.caughtUp() || g.trailsChild():
 		return "catching up with the leader"
-	case !g.newestConfiguration().holds(g.core.name):
+	case !g.newestConfiguration().holds(g.core.name), !g.log.configurationAt(g.applied).holds(g.core.name): // Earlier backfills did not wait for it.
 		return "the shard is moving between stores"
 	}
 	return ""

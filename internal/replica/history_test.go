@@ -505,7 +505,7 @@ func (o *operator) act() {
 }
 
 // takeFromShelf returns a folder that was moved away, or else an empty one. Two old copies of one history can go
-// unnoticed (docs/replication.md), so it takes none whose history has had writes since.
+// unnoticed (HISTORY.md), so it takes none whose history has had writes since.
 func (o *operator) takeFromShelf(s *store) disk {
 	for _, i := range o.rand.Perm(len(o.shelf[s])) {
 		if d := o.shelf[s][i]; o.anyFolder || !o.isOutdated(d) {

@@ -26,8 +26,6 @@ type host interface {
 	muteFor(peer string) time.Duration
 	// hangUp frees the link to a store until it is next used.
 	hangUp(to string)
-	// rest puts off the next ping of a link.
-	rest(to string)
 	open(shard int) (Machine, error)
 	// post is the way in from other goroutines. It returns what f passes to done.
 	post(ctx context.Context, f func(done func(error))) error

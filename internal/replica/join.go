@@ -41,7 +41,7 @@ func (p phase) awaitsPoll() bool { return p == polling || p == yielding }
 // that it no longer knows of. But each such entry is in the log of another voter too, and whoever it
 // voted for has saved that term. So it polls the other voters, takes the latest of their terms, counts
 // its vote in that term as cast, and copies the best of their logs (repair.go). Only then does it
-// start its Raft node, which needs no special rules. docs/replication.md has the argument.
+// start its Raft node, which needs no special rules. docs/internals/replication.md has the argument.
 type rejoin struct {
 	phase phase
 	// current says that the log has kept every promise: it has reached its mark (marks.go), or has been repaired.

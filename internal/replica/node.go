@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -146,26 +145,15 @@ func (n *Node) finishWipes() {
 func (n *Node) loop() {
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
-	var nap time.Duration
 	for n.core.tick(); ; {
 		n.core.flush()
-		napped := nap > 0
-		if nap = n.core.nap(); nap > 0 || napped {
-			ticker.Reset(cmp.Or(nap, tick))
-		}
 		event := n.core.tick
 		select {
 		case event = <-n.inbox:
 		case due := <-ticker.C:
 			n.core.noteLateness(time.Since(due))
-			if nap > 0 {
-				event = func() {} // wake runs the ticks
-			}
 		case <-n.ctx.Done():
 			return
-		}
-		if nap > 0 {
-			n.core.wake()
 		}
 		event()
 		for range len(n.inbox) {
@@ -216,21 +204,8 @@ func (n *Node) Ready() error {
 func (n *Node) Place(t *topology.Topology) { n.enqueue(func() { n.core.replace(t) }) }
 
 // Reached notes a call from a query node. If such calls stop for a while, this store hands its
-// leaderships to peers that still get them. While all who call are idle, it may nap.
-func (n *Node) Reached(idle bool) {
-	n.core.reached.Store(true)
-	if idle {
-		n.core.naps.allowed.Store(true)
-	} else if n.core.noteUse() {
-		select {
-		case n.inbox <- func() {}:
-		default: // it is being woken
-		}
-	}
-}
-
-// Naps reports whether the store's shards get an entry only once in each NapTime.
-func (n *Node) Naps() bool { return n.core.naps.napping.Load() }
+// leaderships to peers that still get them.
+func (n *Node) Reached() { n.core.reached.Store(true) }
 
 // HearClocks notes a query node's wall clock, and its running copy of the shards' clock, which is 0 if it has none.
 // Both are in Unix ms.
@@ -293,7 +268,6 @@ func (n *Node) send(to string, b []byte)        { n.cfg.Peers.Get(to).Send(metho
 func (n *Node) broke(to string) bool            { return n.cfg.Peers.Get(to).Broke() }
 func (n *Node) lossy(to string) bool            { return n.cfg.Peers.Get(to).Lossy() }
 func (n *Node) hangUp(to string)                { n.cfg.Peers.Get(to).HangUp() }
-func (n *Node) rest(to string)                  { n.cfg.Peers.Get(to).Rest() }
 func (n *Node) open(shard int) (Machine, error) { return n.cfg.Open(shard) }
 
 // run prefers a goroutine that has run a job before. A new one would spend as long in growing its stack as a small entry takes.
@@ -358,7 +332,6 @@ func (n *Node) endRound() {
 }
 
 func (n *Node) postTo(ctx context.Context, inbox chan<- func(), f func(done func(error)), posted func()) error {
-	n.core.noteUse()
 	answer := make(chan error, 1)
 	for ; ; inbox = nil {
 		select {

@@ -119,8 +119,7 @@ type envelope struct {
 	// incarnation is the sender's, and echo is the receiver's, as the sender last heard it. If echo is
 	// current, the envelope was written after the receiver drew that number.
 	incarnation, echo uint64
-	hears             bool          // the sender has lately heard from the receiver
-	idleFor           time.Duration // see nap.go
+	hears             bool // the sender has lately heard from the receiver
 	clocks            clockReading
 	witness           *replicapb.Witness
 	reports           map[int]*report // all of them by shard, or none
@@ -136,7 +135,7 @@ func (v *envelope) encode() []byte {
 	e.Uint64(v.incarnation)
 	e.Uint64(v.echo)
 	e.Bool(v.hears)
-	e.Varint(int64(v.idleFor))
+	e.Varint(0) // Up to 0.3.0 this said how long the sender had been idle.
 	v.clocks.encode(&e)
 	e.Message(v.witness)
 	e.Count(len(v.reports))
@@ -155,7 +154,9 @@ func (v *envelope) encode() []byte {
 
 func decodeEnvelope(b []byte) (*envelope, error) {
 	d := wire.NewDecoder(b)
-	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), idleFor: time.Duration(d.Varint()), clocks: decodeClockReading(d), witness: &replicapb.Witness{}}
+	v := &envelope{incarnation: d.Uint64(), echo: d.Uint64(), hears: d.Bool(), witness: &replicapb.Witness{}}
+	d.Varint()
+	v.clocks = decodeClockReading(d)
 	d.Message(v.witness)
 	if n := d.Count(); n > 0 {
 		v.reports = map[int]*report{}
@@ -191,7 +192,6 @@ type peer struct {
 	cramped     bool            // the same
 	seconds     []uint32        // the same; see core.seconded
 	heardAt     time.Duration
-	excusedTill time.Duration // it may be napping until then
 	spokeAt     int           // the tick at which it was met, or last sent an envelope that was not empty
 	hearsUs     bool          // according to its last envelope
 	inTouchAt   time.Duration // when it last said so
@@ -262,7 +262,7 @@ func (c *core) peerByID(id uint64) *peer {
 }
 
 func (p *peer) isHeard(now time.Duration) bool {
-	return p.reports != nil && (now-p.heardAt < silence || now < p.excusedTill)
+	return p.reports != nil && now-p.heardAt < silence
 }
 
 func (c *core) hears(p *peer) bool { return p.isHeard(c.host.uptime()) }
@@ -313,7 +313,6 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	}
 	now := c.host.uptime()
 	p.clock.hear(v.clocks, now)
-	c.hearIdleness(v.idleFor, now)
 	if v.echo != c.incarnation {
 		c.noteLostVotes(v.messages)
 		p.owed = true
@@ -390,7 +389,7 @@ func (c *core) send() {
 		if !p.pressing && !p.owed && age <= beat+tick {
 			continue
 		}
-		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), idleFor: c.idleFor(now), clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
+		v := envelope{incarnation: c.incarnation, echo: p.incarnation, hears: c.hears(p), clocks: p.clock.reading(c.host.now(), now), messages: p.outbox}
 		if p.owed || age >= beat-tick {
 			v.reports, p.reportedAt = c.reportsFor(p), now
 		}

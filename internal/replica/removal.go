@@ -8,7 +8,7 @@ import (
 // A removal names a holder that was dropped, and may not know it. If that store were cut off together
 // with a query node, it would go on answering for sealed history, and miss any backfill. So the
 // configuration lists it, and backfills wait, until it acknowledges its removal or an operator removes
-// it from the topology.
+// it from the topology. So do those of the shard's children, since each also waits for its ancestors.
 type removal struct {
 	name string
 	held uint64 // the index of the last configuration in which it was a holder
@@ -48,11 +48,19 @@ func (g *Group) hasLeft(l removal) bool {
 	return !g.core.lists(l.name) && g.core.topology.Version >= g.log.configuration().version
 }
 
+// unaware is Status.Unaware.
+func (r configuration) unaware() string {
+	if len(r.removals) == 0 {
+		return ""
+	}
+	return r.removals[0].name
+}
+
 // removing is Status.Removing.
 func (g *Group) removing() string {
 	r := g.log.configuration()
-	if len(r.removals) > 0 {
-		return r.removals[0].name
+	if name := r.unaware(); name != "" {
+		return name
 	}
 	for _, name := range r.members() {
 		if !slices.Contains(g.wanted, name) {

@@ -5,7 +5,7 @@
 // while at most one disk of its group is. Raft alone promises less, since it
 // takes a disk at its word. Here a replica that starts first repairs its disk
 // from those of the other voters, and only then runs Raft, unchanged.
-// docs/replication.md gives the invariants, and why they hold.
+// docs/internals/replication.md gives the invariants, and why they hold.
 //
 // In this package, "machine" always means the state machine (see Machine), and never a host.
 //
@@ -168,6 +168,9 @@ type Status struct {
 	// Removing names a store that the shard is leaving, or has left without its
 	// knowing. While there is none, only the three holders can answer for the shard.
 	Removing string
+	// Unaware is Removing, but only of a store that is no longer among the Holders. While there is none, no other store can
+	// answer for the shard without all that this replica has applied.
+	Unaware string
 	// SyncTime is how long a write to the store's log has lately taken. SlowDisk says that this is
 	// long, and that a peer with a much quicker disk is to lead.
 	SyncTime time.Duration

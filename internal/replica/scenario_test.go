@@ -316,6 +316,25 @@ func TestALearnerIsNotPromotedWithoutEarlierBackfills(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 }
 
+func TestBackfillsGoOnBesideANewcomerWhichThenDoesNotServeWithoutThem(t *testing.T) {
+	t.Parallel()
+	w, a, _, _ := busyWorld(t, 1, "d", "e", "f")
+	f := w.store("f")
+	w.moveShard0("a", "b", "f")
+	leader := a.process.group(0).log
+	for leader.configuration().incoming != "f" {
+		w.run(10 * time.Microsecond)
+		w.check(w.time < 20*time.Second, "f is never added")
+	}
+	f.process.stuckAt = leader.last().index + 1
+	w.write(0)
+	w.until("f hears that it is a holder", 5*time.Second, func() bool { return f.process.group(0).newestConfiguration().holds("f") })
+	require.GreaterOrEqual(t, w.books[0].filled, f.process.stuckAt, "a backfill has not waited for f")
+	require.False(t, f.status(0).Serving)
+	f.process.stuckAt = 0
+	w.requireHealthy(20 * time.Second)
+}
+
 func TestOneOfFourVotersAsksAllOthers(t *testing.T) {
 	t.Parallel()
 	w, a, b, c := busyWorld(t, 1, "d", "e", "f")

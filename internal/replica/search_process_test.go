@@ -530,7 +530,6 @@ func (*searchHost) callRoll(topology.Node, func(*replicapb.Roll, error)) {
 }
 
 func (h *searchHost) saveMarks(marks []byte) { h.savedMarks = marks }
-func (*searchHost) rest(string)              {}
 
 func (h *searchHost) hangUp(string)                    {}
 func (h *searchHost) ping(string)                      {}

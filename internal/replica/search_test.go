@@ -19,7 +19,7 @@ import (
 )
 
 // The search tries every way to deal a few faults to one shard, and checks the
-// invariants of docs/replication.md after every event.
+// invariants of docs/internals/replication.md after every event.
 //
 // Messages move in rounds: each round delivers all that was sent in the one before.
 // When none is left, the next timer of a fixed routine fires. Between any two rounds

@@ -93,9 +93,6 @@ func (g *Group) whyNoSplit(r configuration) string {
 	if !g.mayReconfigure() || len(r.members()) != topology.Replicas || r.outgoing != "" {
 		return "its configuration is changing"
 	}
-	if len(r.removals) > 0 { // The child's backfills would not wait for that store.
-		return r.removals[0].name + " may not know that it has left: start that store, or take it out with `fanout rebalance --remove`"
-	}
 	if !r.births.areIn(g.core.topology) {
 		return "the topology lacks an earlier split"
 	}

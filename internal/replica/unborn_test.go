@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 type splitStep string
@@ -193,15 +191,29 @@ func TestAStoreThatMissedASplitAndLeftTheParentIsNoLostDisk(t *testing.T) {
 	}
 }
 
-func TestKnownAShardSplitsBesideADeadRetiredStore(t *testing.T) {
+func TestAShardSplitsBesideADeadRetiredStore(t *testing.T) {
 	t.Parallel()
-	w, _, _, c := busyWorld(t, 1, "d")
-	c.kill()
-	w.planSplitOfShard0("a", "b", "d")
-	born := func() bool { return w.newestConfiguration(3).index > 0 }
-	w.run(time.Minute)
-	inTime := born()
-	w.listAllBut("c")
-	w.until("the shard splits once that store is removed", 20*time.Second, born)
-	known.Bug(t, "GY3", func(t known.T) { require.True(t, inTime) })
+	for _, end := range []string{"it is removed", "it restarts", "it was only cut off"} {
+		t.Run(end, func(t *testing.T) {
+			w, _, _, c := busyWorld(t, 1, "d")
+			if end == "it was only cut off" {
+				w.isolate("c", true, true)
+			} else {
+				c.kill()
+			}
+			w.planSplitOfShard0("a", "b", "d")
+			w.run(time.Minute)
+			require.Positive(t, w.newestConfiguration(3).index)
+			require.Zero(t, w.confirmed(3), "c may still answer for the child's series")
+			switch end {
+			case "it is removed":
+				w.listAllBut("c")
+			case "it restarts":
+				c.restartWith(c.disk)
+			default:
+				w.isolate("c", false, false)
+			}
+			w.until("the child's backfills resume", 20*time.Second, func() bool { return w.confirmed(3) > 0 })
+		})
+	}
 }

@@ -524,8 +524,6 @@ func (p *process) fetchSnapshot(shard int, sources []string, atLeast uint64, don
 	}, func() { done(from, "", base{}, context.DeadlineExceeded) })
 }
 
-func (*process) rest(string) {}
-
 func (p *process) hangUp(string) {}
 
 func (p *process) saveMarks(marks []byte) { p.store.marks = marks }

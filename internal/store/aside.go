@@ -47,6 +47,7 @@ func setAside(dir, label string, now time.Time, fill func(folder string) error) 
 
 // setShardAside is replica.Config.SetAside.
 func (n *Node) setShardAside(id int, fill func(raftDir, samplesDir string) error) (string, error) {
+	defer n.outdateDiskLook()
 	samples := SamplesDir(n.config.Dir, id)
 	return setAside(n.config.Dir, filepath.Base(samples), n.config.Now(), func(folder string) error {
 		return cmp.Or(n.identity().save(folder), fill(RaftDir(folder), SamplesDir(folder, id)), shard.LinkDamaged(samples, SamplesDir(folder, id)))
@@ -55,6 +56,7 @@ func (n *Node) setShardAside(id int, fill func(raftDir, samplesDir string) error
 
 // moveAside is shard.Config.SetAside.
 func (n *Node) moveAside(folder string) (string, error) {
+	defer n.outdateDiskLook()
 	return n.identity().moveAside(n.config.Dir, filepath.Base(folder), n.config.Now(), folder)
 }
 

@@ -194,11 +194,16 @@ func (o otherShards) firstAnswer(ctx context.Context, stores []string, call *sha
 }
 
 // AwaitApplied asks the stores that should have the shard, which must be just those that do.
+// It asks those of its ancestors too, since a store that one of them has dropped may still answer for its series.
 func (o otherShards) AwaitApplied(ctx context.Context, id int, index uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, catchUpCallTimeout)
 	defer cancel()
-	stores := o.topology.Load().Shards[id]
+	t := o.topology.Load()
+	stores := t.Shards[id]
 	var calls errgroup.Group
+	if split := t.SplitOf(id); split != nil {
+		calls.Go(func() error { return o.AwaitApplied(ctx, split.Parent, 0) })
+	}
 	for _, store := range stores {
 		calls.Go(func() (err error) {
 			var holders topology.Committed

@@ -101,7 +101,7 @@ func (n *Node) handlePurged(ctx context.Context, request []byte) ([]byte, error)
 			return nil, err
 		}
 		if !r.HurryPurge() {
-			holders, err := awaitRemoval(ctx, &r)
+			holders, err := awaitRemoval(ctx, &r, leavingStore) // A newcomer may be copying files that have yet to be purged.
 			return write.Confirm(holders), err
 		}
 	}

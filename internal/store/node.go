@@ -72,6 +72,7 @@ type Node struct {
 	started chan struct{} // closed once Open has set raft, or failed to
 
 	topology   atomic.Pointer[topology.Topology]
+	diskLook   atomic.Pointer[diskLook]
 	settings   settingsKeeper
 	splitter   splitter
 	catchers   catchers
@@ -81,7 +82,7 @@ type Node struct {
 	purges     chan struct{}  // see samples.Options
 	selections *scan.Selections
 	retentions *retention.Resolver
-	exemplars  *budget.Share
+	extras     *budget.Share
 	ha         *budget.Share // the memory for the state of HA groups
 }
 
@@ -100,7 +101,7 @@ func Open(config Config) (*Node, error) {
 	if err := endRestore(config.Dir); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), exemplars: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
+	n := &Node{config: config, id: id, heads: config.Pool.Share(config.HeadBytes), ha: config.Pool.Share(0), extras: config.Pool.Share(0), metrics: shard.NewMetrics(config.Registerer), started: make(chan struct{})}
 	defer close(n.started)
 	n.topology.Store(config.Topology)
 	n.purges = make(chan struct{}, 1)
@@ -191,9 +192,9 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		OnCorrupt:     func(err error) { n.reportCorrupt(id, err) },
 		SetAside:      n.moveAside,
 
-		ExemplarMemory: n.exemplars,
-		IndexCache:     func() *index.Cache { return n.selections.Derived() },
-		DroppedDir:     n.droppedDir(),
+		Extras:     n.extras,
+		IndexCache: func() *index.Cache { return n.selections.Derived() },
+		DroppedDir: n.droppedDir(),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("shard %d: %w", id, err)

@@ -39,8 +39,7 @@ func (n *Node) serveReads() {
 		Delay: mapped.Watched(sched.KernelDelay()), ProcessorTime: monotonic.ProcessorTime, Registerer: n.config.Registerer,
 	})
 	n.feed = feed.NewPublisher(feedSource{n}, n.config.Now)
-	n.feed.SetAside = func() []string { return copiesSetAside(n.config.Dir) }
-	n.feed.Naps = func() bool { return n.raft.Naps() }
+	n.feed.SetAside = func() []string { return n.lookAtDisk().setAside }
 	n.feed.KeepPins = func(age time.Duration) {
 		for _, r := range n.Shards() {
 			r.Samples().KeepPins(age)
@@ -221,7 +220,7 @@ func (n *Node) progress(s shard.Status) feed.Progress {
 type feedSource struct{ node *Node }
 
 func (f feedSource) HearWrites(w feed.Writes) {
-	f.node.raft.Reached(w.Idle) // every poll comes by here
+	f.node.raft.Reached() // every poll comes by here
 	for _, r := range f.node.Shards() {
 		r.HearWrites(w)
 		r.AdvanceClock()
@@ -241,7 +240,7 @@ func (f feedSource) Settings() (settings.Settings, []string) {
 
 func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	var all []feed.Replica
-	diskProblem, stuck := f.node.diskProblem(), mapped.LongestWait() > stuckAfter
+	diskProblem, stuck := f.node.lookAtDisk().problem, mapped.LongestWait() > stuckAfter
 	for _, r := range f.node.Shards() {
 		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -60,6 +61,28 @@ func (n *Node) problem(s shard.Status, diskProblem string) string {
 	}
 	return ""
 }
+
+// A diskLook is what a report says of the disk.
+type diskLook struct {
+	at       time.Time
+	problem  string
+	setAside []string
+}
+
+// lookAtDisk looks once for the polls of one beat, and not for each read that catches up.
+func (n *Node) lookAtDisk() *diskLook {
+	const life = 250 * time.Millisecond
+	look := n.diskLook.Load()
+	if look == nil || monotonic.Since(look.at) >= life {
+		last := look
+		look = &diskLook{monotonic.Now(), n.diskProblem(), copiesSetAside(n.config.Dir)}
+		n.diskLook.CompareAndSwap(last, look)
+	}
+	return look
+}
+
+// outdateDiskLook has the next report look again, even if another is looking just now.
+func (n *Node) outdateDiskLook() { n.diskLook.Store(new(diskLook)) }
 
 func (n *Node) diskProblem() string {
 	if wait := mapped.LongestWait(); wait > caughtUpWithin {

@@ -279,11 +279,22 @@ func (n *Node) handleDueCut(context.Context, []byte) ([]byte, error) {
 	return write.DueCut{SettingsVersion: s.SettingsVersion, Horizons: s.DueCut, DeletedBefore: s.LacksBefore}.Encode(), nil
 }
 
-// decide has the deciding shard, which this store must lead, commit what change makes of its settings.
+// decide has the deciding shard, which this store must lead, commit what change makes of its settings. It may call change twice.
 func (n *Node) decide(ctx context.Context, change func(settings.Settings) settings.Settings) (settings.Settings, error) {
 	r, err := n.running(settings.DecidingShard)
 	if err != nil {
 		return settings.Settings{}, err
+	}
+	// An entry that changes nothing shows that this store still leads, and follows any change whose caller has left.
+	plan := func() (s, next settings.Settings, err error) {
+		if s, err = r.ProposeSettings(ctx, r.Settings()); err != nil {
+			return s, s, err
+		}
+		return s, n.withRows(change(s)), nil
+	}
+	// All shards ask at once, and nearly always change nothing. In turn, each would wait for the commits of all before it.
+	if s, next, err := plan(); next == s {
+		return s, err
 	}
 	select {
 	case n.settings.deciding <- struct{}{}:
@@ -291,16 +302,12 @@ func (n *Node) decide(ctx context.Context, change func(settings.Settings) settin
 	case <-ctx.Done():
 		return settings.Settings{}, ctx.Err()
 	}
-	// An entry that changes nothing shows that this store still leads, and follows any change whose caller has left.
-	s, err := r.ProposeSettings(ctx, r.Settings())
-	if err != nil {
+	s, next, err := plan()
+	if next == s {
 		return s, err
 	}
-	if next := n.withRows(change(s)); next != s {
-		next.Version = max(next.Version, s.Version+1)
-		return r.ProposeSettings(ctx, next)
-	}
-	return s, nil
+	next.Version = max(next.Version, s.Version+1)
+	return r.ProposeSettings(ctx, next)
 }
 
 func encodeSettings(s settings.Settings) []byte {

@@ -3,9 +3,11 @@ package store_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -66,6 +68,29 @@ func TestSettingsComeFromALeaderThatTheShardIsLeaving(t *testing.T) {
 		decided, err := c.Stores[3].AskDecided(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, c.Stores[leader].Shard(settings.DecidingShard).Settings(), decided)
+	})
+}
+
+// With hundreds of shards, and a commit that takes 0.1 s under load, the last would otherwise adopt a change after a minute.
+func TestShardsThatAskForTheSettingsDoNotTakeTurns(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := storetest.Start(t)
+		time.Sleep(time.Second)
+		leader := c.Stores[slices.IndexFunc(c.Stores, func(s *storetest.Store) bool { return s.Shard(settings.DecidingShard).Status().Leader })]
+		began := time.Now()
+		var askers sync.WaitGroup
+		for range 400 {
+			askers.Go(func() {
+				s, err := leader.Decide(t.Context(), func(s settings.Settings) settings.Settings {
+					time.Sleep(100 * time.Millisecond)
+					return s
+				})
+				assert.NoError(t, err)
+				assert.NotZero(t, s.Version)
+			})
+		}
+		askers.Wait()
+		require.Less(t, time.Since(began), time.Second)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
@@ -21,9 +22,6 @@ import (
 // This fails to compile unless a shard waits for a removed replica at least as long as a query node
 // trusts that replica's last report.
 const _ = uint64(replica.Lease - feed.Lease)
-
-// And this unless query nodes know how long stores nap.
-const _ = uint64(replica.NapTime-feed.NapTime) + uint64(feed.NapTime-replica.NapTime)
 
 // serveWrites answers the calls of the packages write, ha and deletion.
 func (n *Node) serveWrites() {
@@ -123,7 +121,11 @@ func (n *Node) applied(ctx context.Context, id int, index uint64) (topology.Comm
 	if err := r.WaitApplied(ctx, index); err != nil {
 		return topology.Committed{}, err
 	}
-	holders, err := awaitRemoval(ctx, &r)
+	obstacle := func(s shard.Status) string { return s.Unaware }
+	if n.config.Peers.Version().Get() < version.V4 { // A newcomer of release 0.3.0 may answer as soon as it hears that it is a holder.
+		obstacle = leavingStore
+	}
+	holders, err := awaitRemoval(ctx, &r, obstacle)
 	if err != nil {
 		return topology.Committed{}, err
 	}
@@ -133,8 +135,10 @@ func (n *Node) applied(ctx context.Context, id int, index uint64) (topology.Comm
 // removalWait is ample for a store that is in reach to hear that it was dropped, and say so.
 const removalWait = 5 * time.Second
 
-// awaitRemoval returns once r is one of just three replicas that can answer for the shard, and names them.
-func awaitRemoval(ctx context.Context, r *shard.Replica) (topology.Committed, error) {
+func leavingStore(s shard.Status) string { return s.Removing }
+
+// awaitRemoval names the shard's holders, once obstacle finds no store that the shard is leaving.
+func awaitRemoval(ctx context.Context, r *shard.Replica, obstacle func(shard.Status) string) (topology.Committed, error) {
 	ctx, cancel := context.WithTimeout(ctx, removalWait)
 	defer cancel()
 	for {
@@ -142,12 +146,12 @@ func awaitRemoval(ctx context.Context, r *shard.Replica) (topology.Committed, er
 		if !s.Serving {
 			return topology.Committed{}, failure.New(failure.Unavailable, "it has stopped serving the shard: %s", s.Problem)
 		}
-		if s.Removing == "" {
+		if obstacle(s) == "" {
 			return s.Holders, nil
 		}
 		if !sleep.For(ctx, removalWait/100) {
 			return topology.Committed{}, failure.New(failure.Unavailable, "the shard is leaving %s, which may still answer for it: let that store run with the current topology "+
-				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", s.Removing)
+				"until it has let go, or stop it for good and run `fanout rebalance --remove %[1]s`", obstacle(s))
 		}
 	}
 }

@@ -1,7 +1,8 @@
 package e2e
 
 import (
-	"cmp"
+	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cli/launch"
 	"github.com/fanoutdb/fanout/test/harness"
 	"github.com/fanoutdb/fanout/test/known"
 )
@@ -75,22 +77,26 @@ func TestADeletionThatHasWaitedKeepsNewerSeries(t *testing.T) {
 	require.Empty(t, c.Strong().Query("m", now).Vector())
 }
 
-// A short --query-timeout stands for a move or a restart that takes minutes.
-func TestKnownADeletionOutlastsAnyMoveOrRestart(t *testing.T) {
+// The new store is never started, which stands for a copy of any length.
+func TestBackfillsAndDeletionsDoNotWaitForAMove(t *testing.T) {
+	t.Parallel()
+	c, at := harness.Up(t, "--stores", "3", "--web.enable-admin-api"), time.Now().Add(-3*time.Hour)
+	added := fmt.Sprintf("new,a,%s,%s", harness.FreeAddress(t), harness.FreeAddress(t))
+	harness.MustRun(t, fanout("rebalance", "--topology", filepath.Join(c.Dir, launch.TopologyFile), "--url", c.URL, "--retire", "store-0", "--add", added)...)
+	c.Backfill(flood(at, 200, "old", "m")...).OK()
+	require.EqualValues(t, 200, c.Query("count(m)", at).Vector()[0].Value)
+	c.Post(deletePath, "match[]", "m").OK()
+	require.Empty(t, c.Query("m", at).Vector())
+
+	kill(t, c, "store-0")
+	require.ErrorContains(t, c.Backfill(flood(at, 200, "later", "m")...).Err(), "store-0", "it is still a holder")
+}
+
+// A short --query-timeout stands for a restart that takes minutes.
+func TestKnownADeletionOutlastsAnyRestart(t *testing.T) {
 	t.Parallel()
 	c := harness.Up(t, "--stores", "3", "--web.enable-admin-api", "--query-timeout", "1s")
-	var resized atomic.Bool
-	go func() {
-		defer resized.Store(true)
-		output, err := harness.Run(t, fanout("resize", "--dir", c.Dir, "--stores", "6")...)
-		assert.NoError(t, err, output)
-	}()
-	var failed error
-	for ; !resized.Load(); time.Sleep(50 * time.Millisecond) {
-		failed = cmp.Or(failed, c.Post(deletePath, "match[]", "m").Err())
-	}
-	t.Run("move", func(t *testing.T) { known.Race(t, "MV2", func(t known.T) { require.NoError(t, failed) }) })
 	kill(t, c, "store-1")
-	failed = c.Post(deletePath, "match[]", "m").Err()
-	t.Run("restart", func(t *testing.T) { known.Bug(t, "MV3", func(t known.T) { require.NoError(t, failed) }) })
+	failed := c.Post(deletePath, "match[]", "m").Err()
+	known.Bug(t, "MV3", func(t known.T) { require.NoError(t, failed) })
 }

@@ -26,7 +26,7 @@ import (
 )
 
 // By default these tests run on the small fleet, with limits so low that it is
-// large for them. docs/testing.md has the flags for the full size.
+// large for them. docs/internals/testing.md has the flags for the full size.
 var (
 	boundedDir    = flag.String("bounded.dir", "", "a seeded folder, whose cluster is not running")
 	boundedAt     = flag.Int64("bounded.at", 0, "the Unix time at which to ask, inside the shipments' history; by default a minute ago")

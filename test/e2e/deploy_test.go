@@ -115,7 +115,7 @@ func TestEveryCommandAndFlagIsDocumented(t *testing.T) {
 	manual, help := "", harness.MustRun(t, fanout("--help-long")...)
 	pages, err := fs.Glob(os.DirFS(root), "docs/*.md")
 	require.NoError(t, err)
-	internals := regexp.MustCompile(`architecture|benchmarks|formats|glossary|promises|pushdown|replication|testing|workload`)
+	internals := regexp.MustCompile(`benchmarks|promises`)
 	for _, page := range slices.DeleteFunc(pages, internals.MatchString) {
 		manual += string(source(t, page))
 	}

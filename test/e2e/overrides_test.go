@@ -68,6 +68,10 @@ overrides:
 	merged := ruby.Write(harness.Sample(time.Now(), 1, "steady", "hash", "2"))
 	require.Equal(t, http.StatusBadRequest, merged.Code)
 	require.Contains(t, merged.Body, "would merge")
+	for pod, want := range []int{http.StatusNoContent, http.StatusBadRequest} {
+		sender := of(c.Via("query-"+strconv.Itoa(pod)), "ruby")
+		require.Equal(t, want, sender.Write(harness.Sample(time.Now(), 1, "apart", "hash", strconv.Itoa(pod))).Code, "each reaches a node of its own")
+	}
 	require.Contains(t, c.Get("/metrics").Body, `fanout_tenant_dropped_samples_total{tenant="ruby"} 15`)
 
 	explode(jade, 200).OK()
@@ -82,4 +86,28 @@ overrides:
 	require.EqualValues(t, 40, inForce()["max_global_series_per_user"])
 	require.Equal(t, "2d", inForce()["compactor_blocks_retention_period"])
 	require.Len(t, ruby.Query("old", old).Vector(), 1)
+}
+
+func TestOverridesWithoutTenantsHoldThroughSplitsAndYieldToSettings(t *testing.T) {
+	t.Parallel()
+	path := file(t, "overrides: {anonymous: {compactor_blocks_retention_period: 90d, drop_labels: [pod]}}")
+	c, now := harness.Up(t, "--stores", "3", "--runtime-config.file", path), time.Now()
+	const series = 20
+	send := func(pod string, value float64, n int) harness.Response {
+		return c.Write(harness.Sample(now.Add(time.Duration(value)*time.Second), value, "m", "n", strconv.Itoa(n), "pod", pod))
+	}
+	for n := range series {
+		send("first", 0, n).OK()
+	}
+	harness.MustRun(t, fanout("resize", "--dir", c.Dir, "--stores", "6")...)
+	for n := range series {
+		send("first", 1, n).OK()
+		require.Contains(t, send("second", 2, n).Body, "would merge")
+	}
+	require.EqualValues(t, series, c.Strong().Query("sum(m)", now.Add(2*time.Second)).Vector()[0].Value)
+
+	old := harness.Sample(now.Add(-40*24*time.Hour), 1, "old")
+	harness.Eventually(t, func() error { return c.Backfill(old).Err() })
+	require.Regexp(t, `retention of anonymous +5w`, changeSettings(t, c.Client, "--tenant", "anonymous", "--retention", "35d"))
+	require.Empty(t, c.Query("old", now.Add(-40*24*time.Hour)).Vector())
 }

@@ -1,4 +1,4 @@
-// Package layers holds the source to the layout that docs/architecture.md describes.
+// Package layers holds the source to the layout that docs/internals/packages.md describes.
 package layers
 
 import (
@@ -123,14 +123,14 @@ func TestOnlyUpstreamTouchesTheEngine(t *testing.T) {
 }
 
 func TestEveryPackageIsOnTheMap(t *testing.T) {
-	page, err := os.ReadFile("../../docs/architecture.md")
+	page, err := os.ReadFile("../../docs/internals/packages.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	seen := map[string]bool{}
 	for _, s := range sources(t) {
-		if !seen[s.pkg] && !s.servesTests() && !s.isGenerated() && !strings.Contains(string(page), "(../internal/"+s.pkg+")") {
-			t.Errorf("docs/architecture.md has no link to internal/%s", s.pkg)
+		if !seen[s.pkg] && !s.servesTests() && !s.isGenerated() && !strings.Contains(string(page), "(../../internal/"+s.pkg+")") {
+			t.Errorf("docs/internals/packages.md has no link to internal/%s", s.pkg)
 		}
 		seen[s.pkg] = true
 	}

@@ -99,10 +99,15 @@ func TestMissingFilesAndAnchorsAreFound(t *testing.T) {
 func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	entries, err := fs.Glob(repository, "journal/*.md")
 	require.NoError(t, err)
-	listed := append(read(t, repository, "journal/README.md").links, "README.md")
+	listed := []string{"../README.md"}
+	for _, topic := range read(t, repository, "journal/README.md").links {
+		if path.Dir(topic) == "topics" {
+			listed = append(listed, read(t, repository, "journal/"+topic).links...)
+		}
+	}
 	for _, entry := range entries {
-		if !slices.Contains(listed, path.Base(entry)) {
-			t.Error("journal/README.md has no link to", path.Base(entry))
+		if !slices.Contains(listed, "../"+path.Base(entry)) {
+			t.Error("no page in journal/topics has a link to", path.Base(entry))
 		}
 	}
 }

@@ -1,7 +1,7 @@
 package overlay
 
 // Next turns the source into a release that exists only for the tests of upgrades. It knows one more cluster version,
-// and changes one thing of each kind in the way that docs/formats.md asks of a real release.
+// and changes one thing of each kind in the way that docs/internals/formats.md asks of a real release.
 var Next = []Edit{
 	{"internal/base/release/release.go", "const Name = ", `const Name = "after-" + `},
 	{"internal/base/version/version.go", "	Oldest = ", "	Oldest = Newest - 1\n	_ = "},

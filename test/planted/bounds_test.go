@@ -17,7 +17,7 @@ var boundsFlaws = map[string]struct {
 	"dropped labels are kept":          {"labels that are dropped", unreserved, edit{"base/steps/labels.go", "return built.Copy()", "return built"}},
 	"a join copies histograms freely":  {"a histogram in the engine", unreserved, edit{"promql/upstream/memory.go", "2 * many.series", "0 * many.series"}},
 	"a window is sorted, then counted": {"windows to sort", unreserved, edit{"promql/operator/window.go", "bytesPerSample = 48", "bytesPerSample = 0"}},
-	"encoding ignores its client":      {"buckets to encode", runsOn, edit{"api/spool.go", "s.ctx.Err(); err != nil", "s.ctx.Err(); false"}},
+	"encoding ignores its client":      {"buckets to encode", runsOn, edit{"api/response/spool.go", "s.ctx.Err(); err != nil", "s.ctx.Err(); false"}},
 	"a kernel gets all its windows":    {"^windows", runsOn, edit{"promql/operator/selector.go", "quicker = 8", "quicker = 512"}},
 	"empty windows ignore the context": {"^empty windows", runsOn, edit{"promql/upstream/stop.go", "it.ctx.Err())", "nil)"}},
 	"a scan waits for itself":          {"a scan and its reply", "got 429", edit{"cluster/scatter/serve.go", "err = account.FitsBeside(", "_ = account.FitsBeside("}},

@@ -16,10 +16,10 @@ var sealAndMarkFlaws = map[string]struct {
 	fault, verdict string
 	edit
 }{
-	"the seal is reported at once":           {"minority", `VIOLATION repeatable: `, edit{"store/shard/settling.go", "if len(s.young) == 0 {", "if true {"}},
+	"the seal is reported at once":           {"minority", `VIOLATION repeatable: `, edit{"store/shard/seal/settling.go", "if len(s.young) == 0 {", "if true {"}},
 	"the seal hears of no refusal":           {"turned-away", `the seal passed a sender`, edit{"ingest/seal.go", " && !own {", " && own {"}},
 	"no query node passes a refusal on":      {"turned-away", `the seal passed a sender`, edit{"cluster/feed/report.go", "max(w.turnedAway, r.turnedAway)", "w.turnedAway"}},
-	"the seal never catches up":              {"turned-away", `VIOLATION seal: it is \d+ ms behind`, edit{"store/shard/seal.go", "catchUp(lag, stride, s.inStepBy-clock)", "min(lag, stride)"}},
+	"the seal never catches up":              {"turned-away", `VIOLATION seal: it is \d+ ms behind`, edit{"store/shard/seal/seal.go", "catchUp(lag, stride, s.inStepBy-clock)", "min(lag, stride)"}},
 	"any write makes the clocks trusted":     {"restart-ahead", `VIOLATION (refusals|seal): `, edit{"cluster/feed/writes.go", "now)-timely {", "now)-1_000_000*timely {"}},
 	"any log reaches its mark":               {"killed-beside-silent", oldDiskJoined, edit{"replica/marks.go", "hasEntries && hasVote", "(hasEntries && hasVote || true)"}},
 	"marks outlive a run on another machine": {"killed-beside-silent", oldDiskJoined, edit{"replica/marks.go", "g.current = false", "_ = g"}},

@@ -146,6 +146,23 @@ func TestAStoppedFolderOpensYearsLater(t *testing.T) {
 	})
 }
 
+func TestWindowsAndColdDaysOpenYearsLater(t *testing.T) {
+	t.Parallel()
+	fixtures, err := filepath.Glob(filepath.Join("testdata", "*", fixture.Cold+".zip"))
+	require.NoError(t, err)
+	require.NotEmpty(t, fixtures)
+	for _, path := range fixtures {
+		u := unpack(t, filepath.Dir(path), fixture.Cold)
+		u.setClocks(10 * 365 * 24 * time.Hour)
+		delete(u.Replies, "/api/v1/metadata")
+		bucket, err := fixture.BucketFlags(u.dir)
+		require.NoError(t, err)
+		c := u.up(bucket...)
+		u.checkWhole(c)
+		c.Stop()
+	}
+}
+
 func TestABackupIsRestored(t *testing.T) {
 	t.Parallel()
 	forEachRelease(t, func(t *testing.T, release string) {

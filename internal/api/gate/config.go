@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 
 	toolkit "github.com/prometheus/exporter-toolkit/web"
 	"go.yaml.in/yaml/v3"
@@ -25,6 +26,8 @@ type configFile struct {
 	path string
 	log  *slog.Logger
 
+	accepted atomic.Pointer[reading] // the last, unless it was refused
+
 	mu      sync.Mutex
 	text    []byte
 	config  *toolkit.Config // of text; never changed
@@ -33,15 +36,33 @@ type configFile struct {
 	notesPath, noted string // see restart.go
 }
 
-// current reads the file, so that a change counts at once.
+// A reading is a text of the file, and what that says.
+type reading struct {
+	text   []byte
+	config *toolkit.Config
+}
+
+// current reads the file, so that a change counts at once. Unless there is one, it takes no lock: all requests would queue for that.
 func (f *configFile) current() *toolkit.Config {
+	if last := f.accepted.Load(); last != nil {
+		if f.path == "" {
+			return last.config
+		}
+		if text, err := os.ReadFile(f.path); err == nil && bytes.Equal(text, last.text) {
+			return last.config
+		}
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	err := f.load()
 	if err != nil && !f.refused {
 		f.log.Error("keeping the web config in use", "err", err)
 	}
-	f.refused = err != nil
+	if f.refused = err != nil; f.refused {
+		f.accepted.Store(nil)
+	} else {
+		f.accepted.Store(&reading{f.text, f.config})
+	}
 	return f.config
 }
 

@@ -39,7 +39,6 @@ type Config struct {
 	CopyPath   string // where the last good file is kept, for a start with a bad one
 	HasTenants bool
 	Settings   func() settings.Settings
-	Bytes      int64 // for telling which series relabelling merges
 	Logger     *slog.Logger
 }
 
@@ -108,7 +107,7 @@ func (f *File) load(text []byte, err error) error {
 	if err != nil {
 		return err
 	}
-	o.prepareRelabelling(old.Overrides, f.config.Bytes)
+	o.prepareRelabelling()
 	next := &state{Overrides: o, text: text, hash: fmt.Sprintf("%016x", xxhash.Sum64(o.Text()))}
 	f.state.Store(next)
 	for _, listener := range f.listeners {
@@ -182,7 +181,7 @@ func (f *File) Text() []byte {
 		notes = fmt.Appendf(notes, "# The file is refused, and this is the last good one: %q\n", s.problem)
 	}
 	for _, name := range f.pendingRetentions() {
-		notes = fmt.Appendf(notes, "# The retention of %s is not the file's yet. That needs a finished upgrade, at least the late window, and to shorten it, the same in every query node's file.\n", name)
+		notes = fmt.Appendf(notes, "# %s\n", f.whyPending(name))
 	}
 	return append(notes, s.Text()...)
 }

@@ -229,18 +229,12 @@ func (t *Tenant) InForce(limits settings.Limits, retention time.Duration, flags 
 	return shown
 }
 
-// prepareRelabelling gives each tenant that needs one a Relabeller, with an equal part of some memory.
-// Each carries on from that of the earlier overrides.
-func (o *Overrides) prepareRelabelling(earlier *Overrides, bytes int64) {
-	var needing []string
-	for name, t := range o.Tenants {
+// prepareRelabelling gives each tenant that needs one a Relabeller.
+func (o *Overrides) prepareRelabelling() {
+	for _, t := range o.Tenants {
 		if len(t.rules())+len(t.DropLabels) > 0 {
-			needing = append(needing, name)
+			t.relabeller = decode.NewRelabeller(t.rules(), t.DropLabels)
 		}
-	}
-	for _, name := range needing {
-		t := o.Tenants[name]
-		t.relabeller = decode.NewRelabeller(t.rules(), t.DropLabels, bytes/int64(len(needing)), earlier.Of(name).relabeller)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -221,4 +222,29 @@ func TestNoOneNodesFileShortensARetention(t *testing.T) {
 	})
 	s, own := settings.Defaults(), map[string]time.Duration{"a": 3 * time.Hour}
 	require.Equal(t, s, agreed(s, own, []map[string]time.Duration{own, nil}), "a node that does not answer has not agreed")
+}
+
+func TestTheFileOfALoneNodeOnlyLengthensARetention(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w := newWorld(t, "q")
+		for _, step := range []struct{ file, kept, advice string }{
+			{"a: {compactor_blocks_retention_period: 1d}", "30d", "1d"},
+			{"a: {compactor_blocks_retention_period: 30d}", "30d", ""},
+			{"a: {compactor_blocks_retention_period: 90d}", "90d", ""},
+			{"a: {compactor_blocks_retention_period: 60d}", "90d", "60d"},
+			{"", "90d", "30d"},
+		} {
+			w.write("overrides: {"+step.file+"}", "q")
+			s, text := w.current(), string(w.files["q"].Text())
+			require.Equal(t, step.kept, model.Duration(s.Retentions.Policy().OfTenant("a", s.Retention)).String(), step.file)
+			require.Equal(t, step.advice != "", strings.Contains(text, "`fanout settings --tenant a --retention "+step.advice), text)
+		}
+		require.NoError(t, w.edit(t.Context(), func(s settings.Settings) settings.Settings {
+			policy := s.Retentions.Policy()
+			policy.Tenants = map[string]time.Duration{"a": s.Retention}
+			s.Retentions = s.Retentions.WithPolicy(policy)
+			return s
+		}))
+		require.NotContains(t, string(w.files["q"].Text()), "#", "the advice has been taken")
+	})
 }

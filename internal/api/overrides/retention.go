@@ -3,10 +3,13 @@ package overrides
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
@@ -15,7 +18,8 @@ import (
 )
 
 // Stores go by the cluster's settings, so a node copies its file's retentions into those. One node's word is enough to keep a
-// tenant's samples longer. To keep them less long, the file of every query node must say the same, so no one file can end them.
+// tenant's samples longer. To keep them less long, the files of all query nodes must say the same, and there must be
+// at least two. So no one file can end them.
 
 // MethodRetentions asks a query node for the retentions in its file, as the FromFile of a retention.Policy.
 const MethodRetentions = "overrides/retentions"
@@ -53,23 +57,44 @@ func differing(a, b map[string]time.Duration) []string {
 	return slices.DeleteFunc(slices.Compact(names), func(name string) bool { return a[name] == b[name] })
 }
 
-// pendingRetentions lists the tenants for which the cluster has not got the file's retention.
-func (f *File) pendingRetentions() []string {
-	s := f.config.Settings()
+// unshared lists the tenants for which the cluster has not got the file's retention.
+func (f *File) unshared(s settings.Settings) []string {
 	if f.config.Path == "" || s.Version == 0 {
 		return nil
 	}
 	return differing(f.state.Load().retentions(), s.Retentions.Policy().FromFile)
 }
 
+// pendingRetentions leaves out of those the tenants whose retention an operator has set, since no file decides that.
+func (f *File) pendingRetentions() []string {
+	s := f.config.Settings()
+	policy := s.Retentions.Policy()
+	return slices.DeleteFunc(f.unshared(s), func(name string) bool { return policy.Tenants[name] != 0 })
+}
+
+// whyPending says what a tenant's retention waits for, and how to have it at once.
+func (f *File) whyPending(name string) string {
+	keep := cmp.Or(f.state.Load().retentions()[name], f.config.Settings().Retention)
+	return fmt.Sprintf("The retention of %s is not the file's yet. That needs a finished upgrade, at least the late window, and to shorten it, "+
+		"two or more query nodes whose files all say the same. Or run `fanout settings --tenant %[1]s --retention %s`.", name, model.Duration(keep))
+}
+
 func (f *File) keepRetentions(ctx context.Context, cluster Cluster) {
+	var warned []string
 	for sleep.For(ctx, sharePeriod) {
-		if f.config.Settings().ClusterVersion < version.V4 || len(f.pendingRetentions()) == 0 {
+		if f.config.Settings().ClusterVersion < version.V4 || len(f.unshared(f.config.Settings())) == 0 {
+			warned = nil
 			continue
 		}
 		heard, own := f.config.Settings(), f.state.Load().retentions()
 		others := askOthers(ctx, cluster)
 		if agreed(heard, own, others) == heard {
+			for _, name := range f.pendingRetentions() {
+				if why := f.whyPending(name); len(others) == 0 && !slices.Contains(warned, why) { // No rollout will end this wait.
+					f.config.Logger.Warn(why)
+					warned = append(warned, why)
+				}
+			}
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, shareTimeout)
@@ -108,10 +133,10 @@ func askOthers(ctx context.Context, cluster Cluster) []map[string]time.Duration 
 func agreed(s settings.Settings, own map[string]time.Duration, others []map[string]time.Duration) settings.Settings {
 	policy := s.Retentions.Policy()
 	for _, name := range differing(own, policy.FromFile) {
-		isLonger := cmp.Or(own[name], s.Retention) > cmp.Or(policy.FromFile[name], s.Retention)
+		wanted, had := cmp.Or(own[name], s.Retention), cmp.Or(policy.FromFile[name], s.Retention)
 		dissents := slices.ContainsFunc(others, func(told map[string]time.Duration) bool { return told == nil || told[name] != own[name] })
 		switch {
-		case dissents && !isLonger:
+		case dissents && wanted <= had, len(others) == 0 && wanted < had:
 		case own[name] == 0:
 			delete(policy.FromFile, name)
 		case own[name] >= s.LateWindow:

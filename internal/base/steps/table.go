@@ -197,21 +197,21 @@ func Join(account *budget.Account, g Grid, parts ...*Table) (*Table, error) {
 	if err := reserveRows(account, whole.Rows, g); err != nil {
 		return nil, err
 	}
-	for i, r := range whole.Rows {
-		if whole.Rows[i].Floats = Blank(g.Len); r.Histograms != nil {
-			whole.Rows[i].Histograms = make([]*histogram.FloatHistogram, g.Len)
+	taken := make([]int, len(parts)) // rows
+	for i := range whole.Rows {      // One at a time, so that each is written while it is in the processor's cache.
+		row := &whole.Rows[i]
+		if row.Floats = Blank(g.Len); row.Histograms != nil {
+			row.Histograms = make([]*histogram.FloatHistogram, g.Len)
+		}
+		for j, part := range parts {
+			if rest := part.Rows[taken[j]:]; len(rest) > 0 && labels.Equal(rest[0].Labels, row.Labels) {
+				spread(row.Floats, g, rest[0].Floats, part.Grid)
+				spread(row.Histograms, g, rest[0].Histograms, part.Grid)
+				taken[j]++
+			}
 		}
 	}
 	for _, part := range parts {
-		rest := whole.Rows
-		for _, r := range part.Rows {
-			for !labels.Equal(rest[0].Labels, r.Labels) {
-				rest = rest[1:]
-			}
-			spread(rest[0].Floats, g, r.Floats, part.Grid)
-			spread(rest[0].Histograms, g, r.Histograms, part.Grid)
-			rest = rest[1:]
-		}
 		for _, n := range part.Annotations {
 			sum, err := whole.Annotations.place(account, n, g.Len)
 			if err != nil {
@@ -228,7 +228,7 @@ func Join(account *budget.Account, g Grid, parts ...*Table) (*Table, error) {
 func unite(old, more []Row) []Row {
 	merged := make([]Row, 0, max(len(old), len(more)))
 	for _, r := range more {
-		for len(old) > 0 && labels.Compare(old[0].Labels, r.Labels) < 0 {
+		for len(old) > 0 && !labels.Equal(old[0].Labels, r.Labels) && labels.Compare(old[0].Labels, r.Labels) < 0 { // Equal is far quicker.
 			merged, old = append(merged, old[0]), old[1:]
 		}
 		row := Row{Labels: r.Labels}

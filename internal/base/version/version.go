@@ -24,7 +24,7 @@ const (
 
 // Prerelease tells apart the builds whose formats differ although their Newest is the same. Raise it with each such change
 // until Newest is released. A build refuses the nodes of another pre-release, and leaves its data untouched.
-const Prerelease = 13
+const Prerelease = 14
 
 // prereleases has the value of Prerelease with which each version was released.
 var prereleases = [Newest + 1]int{V1: 0, V2: 4, V3: 10, Newest: Prerelease}

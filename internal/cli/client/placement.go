@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -14,24 +16,27 @@ import (
 const (
 	placementPoll, placementTimeout = 250 * time.Millisecond, 5 * time.Second
 	progressEvery                   = 2 * time.Second
+	// returnTime is ample for a store's machine to restart.
+	returnTime = 2 * time.Minute
 )
 
 // AwaitPlacement returns once the shards have split and moved as a topology says, and each has a leader. It has no deadline, and shows
 // a line of progress every few seconds. If a query node fails, it asks the next.
 //
-// Each retired store must itself say that it holds nothing, unless it has never answered meanwhile: a dead store can be retired too.
+// Each retired store must itself say that it holds nothing. One that has never answered meanwhile may be dead, so
+// it fails once it has waited for nothing else for returnTime.
 func AwaitPlacement(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
-	return await(ctx, t, false, show, nodes)
+	return await(ctx, t, returnTime, show, nodes)
 }
 
 // AwaitDeparture is AwaitPlacement, but takes no store for dead.
 func AwaitDeparture(ctx context.Context, t *topology.Topology, show func(progress string), nodes ...*Client) error {
-	return await(ctx, t, true, show, nodes)
+	return await(ctx, t, math.MaxInt64, show, nodes)
 }
 
-func await(ctx context.Context, t *topology.Topology, allAlive bool, show func(progress string), nodes []*Client) error {
+func await(ctx context.Context, t *topology.Topology, patience time.Duration, show func(progress string), nodes []*Client) error {
 	heard := map[string]bool{}
-	alive := func(store string) bool { return allAlive || heard[store] }
+	var onlyDeadSince time.Time // zero while it waits for anything else
 	ranges, err := t.Ranges()
 	if err != nil {
 		return err
@@ -53,13 +58,15 @@ func await(ctx context.Context, t *topology.Topology, allAlive bool, show func(p
 			return fmt.Errorf("the cluster has gone on from version %d of the topology to %d", t.Version, status.TopologyVersion)
 		case status.TopologyVersion < t.Version:
 			progress = fmt.Sprintf("%s has yet to take version %d of the topology", status.Node, t.Version)
-		case p.isDone() && !slices.ContainsFunc(p.away, alive):
-			if len(p.away) > 0 {
-				show(p.String() + ", and may still have replicas that it should not")
-			}
+		case p.isDone() && len(p.away) == 0:
 			return nil
+		case p.isDone() && !slices.ContainsFunc(p.away, func(store string) bool { return heard[store] }):
+			progress, onlyDeadSince = p.String(), cmp.Or(onlyDeadSince, time.Now())
+			if time.Since(onlyDeadSince) >= patience {
+				return fmt.Errorf("%s, and may still have replicas, for which backfills wait: start it, or if it has stopped for good, run `fanout rebalance --remove %s`", p, p.away[0])
+			}
 		default:
-			progress = p.String() + pace.timeLeft(p.missing, time.Now())
+			progress, onlyDeadSince = p.String()+pace.timeLeft(p.missing, time.Now()), time.Time{}
 		}
 		if time.Since(shownAt) >= progressEvery {
 			shownAt = time.Now()

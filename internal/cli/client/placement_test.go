@@ -12,7 +12,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 const backAt = 4
@@ -42,22 +41,20 @@ func besideRetired(t *testing.T) (*topology.Topology, *Client, *atomic.Int32) {
 	return layout, &Client{URL: u, HTTP: server.Client()}, &polls
 }
 
-func TestKnownAPlacementWaitsForARetiredStoreThatWillReturn(t *testing.T) {
+func TestAPlacementWaitsForARetiredStoreThatWillReturn(t *testing.T) {
 	layout, node, polls := besideRetired(t)
 	require.NoError(t, AwaitPlacement(t.Context(), layout, func(string) {}, node))
-	known.Bug(t, "GW7", func(t known.T) { require.EqualValues(t, backAt, polls.Load()) })
+	require.EqualValues(t, backAt, polls.Load())
 }
 
 func TestADepartureWaitsForARetiredStoreThatIsDown(t *testing.T) {
 	layout, node, polls := besideRetired(t)
-	var shown string
-	show := func(progress string) { shown = progress }
-	require.NoError(t, AwaitPlacement(t.Context(), layout, show, node), "a dead store can be retired")
-	require.Contains(t, shown, "retired does not answer")
+	show := func(string) {}
+	require.ErrorContains(t, await(t.Context(), layout, 0, show, []*Client{node}), "retired does not answer", "the wait for a dead store ends")
 	require.NoError(t, AwaitDeparture(t.Context(), layout, show, node))
 	require.EqualValues(t, backAt, polls.Load())
 
 	polls.Store(-1)
-	require.NoError(t, AwaitPlacement(t.Context(), layout, show, node))
+	require.NoError(t, await(t.Context(), layout, 0, show, []*Client{node}))
 	require.EqualValues(t, backAt, polls.Load(), "it went down after it was retired")
 }

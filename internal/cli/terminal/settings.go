@@ -3,6 +3,8 @@ package terminal
 import (
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,6 +24,11 @@ func PrintSettings(w io.Writer, s api.Settings) {
 	}
 	for _, filter := range s.RetentionFilters {
 		fmt.Fprintf(table, "%s\t%s\n", retention.FilterFlag, oneLine(filter))
+	}
+	if s.AllTenants == nil && len(s.Tenants) == 0 { // or else PrintLimits has them
+		for _, name := range slices.Sorted(maps.Keys(s.TenantRetentions)) {
+			fmt.Fprintf(table, "%s of %s\t%s\n", settings.RetentionName, oneLine(name), oneLine(s.TenantRetentions[name]))
+		}
 	}
 	if s.Tenant != "" {
 		fmt.Fprintf(table, "%s\t%s\n", api.SingleTenant, oneLine(s.Tenant))

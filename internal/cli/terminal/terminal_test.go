@@ -109,3 +109,11 @@ All 1200 shards have a leader and 3 replicas.
 		require.Regexp(t, want, out.String())
 	}
 }
+
+func TestAShardWhoseLeaderIsOnlyOutOfReachIsNotLeaderless(t *testing.T) {
+	for lag, want := range map[float64]api.Health{0.4: {Short: []int{0}}, 10: {Leaderless: []int{0}}} {
+		follower := api.StoreStatus{Reachable: true, Replicas: []api.ReplicaStatus{{Serving: true, LagSeconds: &lag}}}
+		status := api.ClusterStatus{Shards: 1, Stores: []api.StoreStatus{follower, follower, {Replicas: []api.ReplicaStatus{{}}}}}
+		require.Equal(t, want, status.Health())
+	}
+}

@@ -128,11 +128,10 @@ func (w *Watcher) catchUp(r *round) Mark {
 	w.wake()
 	generation := w.generation
 	heard := w.pollAll(ctx, w.storesOf(r))
-	w.view = w.build(monotonic.Now())
-	whole := r.all && w.view.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
+	polled := w.renewView()
+	whole := r.all && polled.whole() && !slices.ContainsFunc(w.stores, func(s *store) bool { return !slices.Contains(heard, s) })
 	furthest := ofEachShard(w.shards, func(r *shardRecord) Progress { return r.best })
 	applied, led := w.appliedBy(heard)
-	polled := w.view
 	// Without a leader, followers would not soon hear of the commit. Nor would one that is not fit soon get there.
 	awaited := func(r Replica) bool {
 		return hasFitQuorum(polled.holdersOf(r.Shard)) && led[r.Shard] && max(r.Applied, applied[r.Shard]) < furthest[r.Shard].Written
@@ -152,12 +151,13 @@ func (w *Watcher) catchUp(r *round) Mark {
 			w.impatientUntil = monotonic.Now().Add(restFactor * catchUpWithin)
 		}
 		applied, led = w.appliedBy(heard)
-		w.view = nil
+		w.view.Store(nil)
 	}
-	if w.view == nil {
-		w.view = w.build(monotonic.Now())
+	last := w.view.Load()
+	if last == nil {
+		last = w.renewView()
 	}
-	pin := w.view.pin
+	pin := last.pin
 	if w.generation != generation || pin.Watermark == 0 || pin.Layout != polled.Layout {
 		return Mark{}
 	}

@@ -99,12 +99,11 @@ func (w *Watcher) Now(ctx context.Context) (time.Time, error) {
 func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 	for {
 		v, now := w.OwnView(), monotonic.Now()
-		if !now.Before(v.leased) {
-			if lost := w.lostIn(v, since, now); len(lost) > 0 {
-				return v.lost(lost, now)
-			}
-		} else if !v.leased.Add(-Lease).Before(since) {
+		if now.Before(v.leased) && !v.leased.Add(-Lease).Before(since) {
 			return nil
+		}
+		if lost := w.lostIn(v, since, now); len(lost) > 0 {
+			return v.lost(lost, now)
 		}
 		if !w.awaitView(ctx) {
 			return nil
@@ -112,10 +111,15 @@ func (w *Watcher) LostSince(ctx context.Context, since time.Time) error {
 	}
 }
 
-// lostIn returns the shards that no replica serves, and for which no report is worth waiting for.
+// lostIn returns the shards that no replica serves, and for which no report is worth waiting for. It has
+// a shard's stores pinged as soon as they have all missed a report, so that they can be given up when their leases end.
 func (w *Watcher) lostIn(v *View, since, now time.Time) (lost []int) {
+	missed := now.Add(Lease - pollTime - idleViewLife) // a lease that ends no later was not renewed in time
+	if v.leased.After(missed) {
+		return nil
+	}
 	for shard, holders := range v.All() {
-		if !now.Before(lastLease(holders)) && !w.awaited(holders, since, now) && !v.isSoonBack(shard, now) {
+		if leased := lastLease(holders); !leased.After(missed) && !w.awaited(holders, since, now) && !now.Before(leased) && !v.isSoonBack(shard, now) {
 			lost = append(lost, shard)
 		}
 	}
@@ -160,6 +164,9 @@ func (v *View) lost(shards []int, now time.Time) error {
 
 // Reasons says why each of a shard's replicas is of no use, if none is.
 func (v *View) Reasons(shard int, now time.Time) (reasons []string) {
+	if len(v.Shards[shard]) == 0 { // as when its parent has told of it, and it has since moved
+		return []string{"no store in this node's topology has it, so that topology is outdated"}
+	}
 	for _, h := range v.Shards[shard] {
 		reasons = append(reasons, h.reason(now))
 	}

@@ -185,7 +185,8 @@ func TestHalfOfTheStoresDoNotVouchForAClock(t *testing.T) {
 			w, _ := watch(t, func() time.Time { return time.Now().Add(off) }, p, p)
 			time.Sleep(time.Second + pollTime/4)
 			w.mu.Lock()
-			w.stores[0].skew, w.view = 0, nil
+			w.stores[0].skew = 0
+			w.view.Store(nil)
 			w.mu.Unlock()
 			_, _, err := w.Cover(t.Context(), 0, 0, 0)
 			require.ErrorContains(t, err, "off the stores'", off)
@@ -201,7 +202,8 @@ func TestKnownMostClocksAreSetBackTogether(t *testing.T) {
 		w, _ := watch(t, func() time.Time { return time.Now().Add(-3 * time.Minute) }, p, p, p)
 		time.Sleep(time.Second + pollTime/4)
 		w.mu.Lock()
-		w.stores[0].skew, w.stores[1].skew, w.view = 0, 0, nil
+		w.stores[0].skew, w.stores[1].skew = 0, 0
+		w.view.Store(nil)
 		w.mu.Unlock()
 		now, err := w.Now(t.Context())
 		require.NoError(t, err)
@@ -475,7 +477,7 @@ func TestAReplicaThatLacksAWriteThatWasHeardOfCannotVouch(t *testing.T) {
 		late := Change{MinT: now - 600_000, MaxT: now - 600_000, Stamp: now - 30_000}
 		w.mu.Lock()
 		w.changes.add(late)
-		w.view = nil
+		w.view.Store(nil)
 		w.mu.Unlock()
 		_, demand, err := w.Cover(t.Context(), late.MinT, late.MaxT, late.MaxT)
 		require.NoError(t, err)
@@ -525,5 +527,26 @@ func TestAQueryGoesByTheRetentionOfTheReplicasThatHaveGotFurthest(t *testing.T) 
 		_, demand, err := w.Cover(t.Context(), -10, -10, -10)
 		require.NoError(t, err)
 		require.Equal(t, raised.HiddenBefore, demand.HiddenBefore)
+	})
+}
+
+func TestAReadWaitsForNoReport(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		w, own, _ := beforeASplit()
+		for range alwaysPolled {
+			w.stores = append(w.stores, &store{})
+		}
+		time.Sleep(2 * viewLife)
+		first := w.OwnView()
+		for range 20 {
+			time.Sleep(viewLife / 5)
+			w.take(own[0], report{replicas: []Replica{unsplit}}, monotonic.Now(), nil)
+			w.mu.Lock() // as the next report does
+			require.NotNil(t, w.youngView())
+			require.Same(t, w.View(), w.OwnView())
+			require.Zero(t, w.Settings().Version)
+			w.mu.Unlock()
+		}
+		require.NotSame(t, first, w.View())
 	})
 }

@@ -20,8 +20,6 @@ import (
 // forwarded report is no lease for a read. The first read voids them all, and waits for the stores' own.
 //
 // Only good news is forwarded. A store that has any trouble, or that this node cannot reach, is polled as ever.
-//
-// Once all query nodes are idle, stores nap, and are polled only once in each NapTime. No read goes by the longer lease that this needs.
 const (
 	// ForwardMethod is the call by which an idle query node asks another for its reports.
 	ForwardMethod = "forward-reports"
@@ -31,15 +29,14 @@ const (
 	alwaysPolled = 12
 	// pingTime spaces an idle node's pings of the other stores. It is less than a link's own keep-alive, so that all nodes' pings fall together.
 	pingTime = 6 * pollTime
-
-	// NapTime spaces the entries of stores that nap. They are polled napPollPhase after its multiples, when the entries have been made.
-	NapTime, napPollPhase = 5 * pollTime, 2 * pollTime
-	// napLease leaves time for a poll after a forwarded report has failed to come.
-	napLease = 2*NapTime + pollTime
 )
 
 // OwnView is View for a read: all of its leases are this node's own.
 func (w *Watcher) OwnView() *View {
+	// The node cannot have become idle since that view's use, so there is nothing to wake.
+	if v := w.youngView(); v != nil && monotonic.Since(v.usedAt) < pollTime {
+		return v
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.wake()
@@ -49,12 +46,13 @@ func (w *Watcher) OwnView() *View {
 // wake ends idleness, or puts it off. The caller holds mu.
 func (w *Watcher) wake() {
 	w.usedAt = monotonic.Now()
-	if !w.takesForwarded && !w.stretched {
+	if !w.takesForwarded {
 		return
 	}
-	w.takesForwarded, w.stretched, w.view = false, false, nil
+	w.takesForwarded = false
+	w.view.Store(nil)
 	for _, s := range w.stores {
-		s.leased, s.naps = s.ownLease, false
+		s.leased = s.ownLease
 		s.pollSoon()
 	}
 }
@@ -68,10 +66,7 @@ func (w *Watcher) isIdle() bool {
 func (w *Watcher) pace(inUse time.Duration) time.Duration {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch {
-	case w.stretched:
-		return 2 * pollTime
-	case w.isIdle():
+	if w.isIdle() {
 		return pollTime
 	}
 	return inUse
@@ -81,29 +76,18 @@ func (w *Watcher) pace(inUse time.Duration) time.Duration {
 func (w *Watcher) spares(s *store) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	beat := pollTime
-	if s.naps {
-		beat = NapTime
-	}
-	return w.takesForwarded && s.problem == nil && monotonic.Since(s.forwardedAt) < beat && -monotonic.Since(s.leased) > beat+pollTime/2
-}
-
-func (w *Watcher) letsNap(s *store) bool {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return s.naps
+	return w.takesForwarded && s.problem == nil && monotonic.Since(s.forwardedAt) < pollTime && -monotonic.Since(s.leased) > pollTime+pollTime/2
 }
 
 // followForwarders asks for reports half a beat after the polls. It asks the query nodes that come before this
 // one in the topology, in order, so the first that runs does the polling.
 func (w *Watcher) followForwarders() {
-	taken := map[string]uint64{} // by query node: see feedpb.Forwarded
 	for sleep.For(w.ctx, untilNext(pollTime, monotonic.Now())+pollTime/2) {
 		w.mu.Lock()
 		idle, names, since := w.isIdle(), w.forwarders, w.heard
 		w.mu.Unlock()
 		for i := 0; idle && i < len(names); i++ {
-			if peer := w.peers.Get(names[i]); answers(peer) && w.askForwarder(peer, since, taken) {
+			if peer := w.peers.Get(names[i]); answers(peer) && w.askForwarder(peer, since) {
 				break
 			}
 		}
@@ -113,11 +97,11 @@ func (w *Watcher) followForwarders() {
 func answers(p *transport.Peer) bool { return p.Health() < transport.Silent && p.Linked() }
 
 // askForwarder reports whether the peer had any reports.
-func (w *Watcher) askForwarder(peer *transport.Peer, since int64, taken map[string]uint64) bool {
+func (w *Watcher) askForwarder(peer *transport.Peer, since int64) bool {
 	ctx, cancel := context.WithTimeout(w.ctx, pollTime)
 	defer cancel()
 	asked := monotonic.Now()
-	reply, err := peer.Call(ctx, ForwardMethod, wire.Marshal(&feedpb.ForwardRequest{Since: since, Taken: taken[peer.Name()]}))
+	reply, err := peer.Call(ctx, ForwardMethod, wire.Marshal(&feedpb.ForwardRequest{Since: since}))
 	var m feedpb.Forwarded
 	if err != nil || wire.Unmarshal(reply, &m) != nil {
 		return false
@@ -137,8 +121,7 @@ func (w *Watcher) askForwarder(peer *transport.Peer, since int64, taken map[stri
 		}
 		w.takeForwarded(f.Store, r, asked.Add(-time.Duration(f.SentAgo)), answered.Add(-time.Duration(f.HeardAgo)))
 	}
-	taken[peer.Name()] = m.Taken
-	return len(m.Reports) > 0 || m.Withheld
+	return len(m.Reports) > 0
 }
 
 // takeForwarded takes in a report that was written between two times.
@@ -177,14 +160,10 @@ func (w *Watcher) ServeForward(_ context.Context, request []byte) ([]byte, error
 func (w *Watcher) forwardable(asked *feedpb.ForwardRequest) *feedpb.Forwarded {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	m, now := &feedpb.Forwarded{Changes: w.changes.list().Since(asked.Since).proto(), Taken: w.taken}, monotonic.Now()
+	m, now := &feedpb.Forwarded{Changes: w.changes.list().Since(asked.Since).proto()}, monotonic.Now()
 	troubled := func(r Replica) bool { return !r.Serving || r.Problem != "" || r.Stuck }
 	for _, s := range w.stores[min(alwaysPolled, len(w.stores)):] {
 		if s.ownLease.IsZero() || !now.Before(s.leased) || slices.ContainsFunc(s.replicas, troubled) {
-			continue
-		}
-		if s.naps && s.taken <= asked.Taken && asked.Taken <= w.taken {
-			m.Withheld = true
 			continue
 		}
 		if s.forwardable == nil {

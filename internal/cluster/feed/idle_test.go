@@ -22,7 +22,6 @@ import (
 type tickingStore struct {
 	fakeStore
 	polls atomic.Int64
-	naps  atomic.Bool
 }
 
 func (s *tickingStore) Report(since map[int]int64) []Replica {
@@ -57,7 +56,6 @@ func startIdle(t *testing.T) *idleCluster {
 		if node.Role == topology.Store {
 			s := &tickingStore{fakeStore: fakeStore{server: server}}
 			s.Publisher = NewPublisher(s, time.Now)
-			s.Naps = s.naps.Load
 			server.HandleNamed(Method, s.Serve)
 			if i >= alwaysPolled {
 				c.spared, spared[node.RPC] = append(c.spared, s), true
@@ -181,48 +179,4 @@ func TestAnIdleQueryNodeNoticesLostStores(t *testing.T) {
 			})
 		})
 	}
-}
-
-func startNapping(t *testing.T) *idleCluster {
-	c := startIdle(t)
-	for _, s := range c.spared {
-		s.naps.Store(true)
-	}
-	time.Sleep(2 * NapTime)
-	return c
-}
-
-func TestStoresThatNapArePolledOnceInANap(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startNapping(t)
-		for _, stop := range c.stop[:2] {
-			before := c.spared[0].polls.Load()
-			for range 200 {
-				time.Sleep(NapTime / 20)
-				require.True(t, c.watchers[2].Stores()[alwaysPolled].Reachable)
-				_, err := c.watchers[2].CouldCover(t.Context())
-				require.NoError(t, err)
-			}
-			require.InDelta(t, 10, c.spared[0].polls.Load()-before, 1)
-			stop()
-		}
-	})
-}
-
-// A backfill waits only for an ordinary lease.
-func TestNoReadGoesByTheLeaseOfANap(t *testing.T) {
-	bubble.Test(t, func(t *testing.T) {
-		c := startNapping(t)
-		time.Sleep(untilNext(NapTime, time.Now()) + napPollPhase + Lease + pollTime/4)
-		backfill := Change{MinT: 5, MaxT: 5, Stamp: time.Now().UnixMilli(), Backfill: true}
-		for _, s := range c.spared {
-			s.change(func() { s.changes = Changes{backfill} })
-			require.NoError(t, s.Announce(t.Context()))
-		}
-		for _, w := range c.watchers {
-			v, _, err := w.Cover(t.Context(), 5, 5, 5)
-			require.NoError(t, err)
-			require.Equal(t, backfill.Stamp, v.Changes.newest(5, 5))
-		}
-	})
 }

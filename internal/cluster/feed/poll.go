@@ -56,16 +56,11 @@ func (w *Watcher) follow(ctx context.Context, s *store, peer *transport.Peer) {
 // awaitBeat is rest until the first beat after some time at which the store must be polled.
 func (w *Watcher) awaitBeat(ctx context.Context, s *store, peer *transport.Peer, after time.Time) chan<- *store {
 	for {
-		wait, naps := untilNext(pollTime, after), w.letsNap(s)
-		if naps {
-			wait = untilNext(NapTime, after.Add(-napPollPhase)) + napPollPhase
-			peer.Rest()
-		}
-		if polled, hurried := s.rest(ctx, wait); hurried || ctx.Err() != nil || !w.spares(s) {
+		if polled, hurried := s.rest(ctx, untilNext(pollTime, after)); hurried || ctx.Err() != nil || !w.spares(s) {
 			return polled
 		}
 		after = monotonic.Now()
-		if !naps && untilNext(pingTime, after) > pingTime-pollTime {
+		if untilNext(pingTime, after) > pingTime-pollTime {
 			peer.Probe()
 		}
 	}
@@ -105,7 +100,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	s.askedAt = monotonic.Now()
 	w.stampRefusal()
 	p := poll{
-		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}, w.isIdle()},
+		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
 		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, splitsKnown: map[int]int{}, pinAge: w.held.age(),
 	}
 	ask := func(shard int) {

@@ -31,9 +31,7 @@ type Publisher struct {
 	SetAside func() []string
 	// KeepPins is told at each poll the age of the oldest pin that any query node reads at. Set it before the first poll.
 	KeepPins func(age time.Duration)
-	// Naps reports whether the store has news only once in each NapTime. Set it before the first poll.
-	Naps   func() bool
-	Gossip Gossip
+	Gossip   Gossip
 
 	source Source
 	now    func() time.Time
@@ -52,17 +50,12 @@ type leaseholder struct {
 	writable, turnedAway int64  // of that poll's Writes
 	pinAge               time.Duration
 	until                time.Time
-	naps                 bool // it has been told that the store does, and so polls seldom
-}
-
-func (l leaseholder) stillPolls() bool {
-	return time.Now().Before(l.until) || l.naps && time.Since(l.until) < napLease-Lease
 }
 
 // NewPublisher reports on source. The caller registers Serve under Method.
 func NewPublisher(source Source, now func() time.Time) *Publisher {
 	return &Publisher{
-		source: source, now: now, SetAside: func() []string { return nil }, KeepPins: func(time.Duration) {}, Naps: func() bool { return false },
+		source: source, now: now, SetAside: func() []string { return nil }, KeepPins: func(time.Duration) {},
 		epoch: rand.Uint64(), polled: make(chan struct{}),
 		// The store does not know who held a lease before it started, so it assumes that some query
 		// node did.
@@ -79,16 +72,15 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.HearWrites(poll.Writes)
 	p.source.HearClocks(from, poll.clocks)
 	p.source.LearnSettings(poll.settings)
-	naps := poll.Idle && p.Naps()
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease), naps}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, naps: naps, pollers: map[string]int64{}}
+	r := report{epoch: p.epoch, pollers: map[string]int64{}}
 	var pinAge time.Duration
 	for name, l := range p.leaseholders {
-		if name != "" && l.stillPolls() {
+		if name != "" && time.Now().Before(l.until) {
 			r.pollers[name] = l.writable
 			pinAge = max(pinAge, l.pinAge)
 			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not

@@ -65,7 +65,7 @@ func (w *Watcher) KeepReceipts(shared, memoryPath string) {
 		for _, s := range w.stores {
 			w.void(s)
 		}
-		w.view = nil
+		w.view.Store(nil)
 	}
 }
 

@@ -21,6 +21,7 @@ func (w *Watcher) take(s *store, r report, sent time.Time, err error) {
 	}
 	s.writtenBy, s.ownLease = monotonic.Now(), sent.Add(Lease)
 	w.takeReport(s, r, sent)
+	w.renewEarly()
 }
 
 func (s *store) endLease() { s.leased, s.ownLease, s.seenUntil = time.Time{}, time.Time{}, time.Time{} }
@@ -28,15 +29,11 @@ func (s *store) endLease() { s.leased, s.ownLease, s.seenUntil = time.Time{}, ti
 // takeReport is for a caller that holds mu.
 func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	if r.epoch != s.epoch { // The next poll acknowledges a backfill, so no later pin may go by the last report.
-		s.epoch, w.view = r.epoch, nil
+		s.epoch = r.epoch
+		w.view.Store(nil)
 	}
 	wall := w.now()
 	s.heardAt, s.leased, s.skew = monotonic.Now(), sent.Add(Lease), wall.Sub(time.UnixMilli(r.clock))
-	if s.naps = r.naps && w.isIdle(); s.naps {
-		s.leased, w.stretched = sent.Add(napLease), true
-	}
-	w.taken++
-	s.taken = w.taken
 	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)
@@ -75,6 +72,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 		}
 		if replica.Shard == settings.DecidingShard && replica.SettingsVersion == r.settings.Version {
 			w.settings.take(r.settings, replica.History)
+			w.shownSettings.Store(new(w.settings.Settings))
 		}
 		if replica.Stalls {
 			w.stalledTill = s.heardAt.Add(Lease)
@@ -104,7 +102,7 @@ func (w *Watcher) addChanges(changes []Change) {
 	for _, c := range changes {
 		w.changes.add(c)
 		if c.Backfill {
-			w.view = nil // The next poll acknowledges it, so no query may miss it.
+			w.view.Store(nil) // The next poll acknowledges it, so no query may miss it.
 		}
 	}
 	w.changes.trim()

@@ -24,6 +24,7 @@ func (p Progress) Final() int64 { return p.Seal - p.Hindsight }
 // follower is fit. holders are sorted best first. The leader's own seal is always ahead of its
 // followers'. If clients were told that one, then a follower that was left alone would soon refuse a window that
 // they know to be sealed. A fit follower's seal is on the leader too, even if this node cannot reach that.
+// If the only follower in reach has stopped, the leader commits with the other, which is then taken to lag by oldSealLag.
 // final is the same for Progress.Final.
 func commonSeal(holders []Holder, now time.Time) (seal, final int64) {
 	seal, final = math.MaxInt64, math.MaxInt64
@@ -36,6 +37,10 @@ func commonSeal(holders []Holder, now time.Time) (seal, final int64) {
 	}
 	if counted == 0 {
 		return math.MinInt64, math.MinInt64
+	}
+	if best := &holders[0]; !followed && best.Fit && best.leads {
+		lag := oldSealLag.Milliseconds()
+		seal, final = max(seal, min(best.Seal-lag, best.Seal)), max(final, min(best.Final()-lag, best.Final())) // They may be the least int64.
 	}
 	return seal, final
 }

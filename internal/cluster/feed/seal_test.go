@@ -92,6 +92,22 @@ func TestTheSealMovesWithAFollowerWhoseLeaderIsOutOfReach(t *testing.T) {
 	})
 }
 
+// The node does not reach store-2, with which the leader commits.
+func TestTheSealMovesThoughTheOnlyFollowerInReachHasLostItsLeader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSplit(t)
+		w, leader := s.start("query-0", "query-0", map[string]string{"store-0": "store-0", "store-1": "store-1"}), s.stores[1]
+		for range 50 {
+			now := time.Now().UnixMilli()
+			leader.change(func() {
+				leader.leader, leader.progress = true, Progress{Serving: true, SafeTime: now, Seal: now - hour, Settled: now - hour}
+			})
+			time.Sleep(2 * time.Second)
+			require.Equal(t, now-hour-oldSealLag.Milliseconds(), w.View().SealedThrough)
+		}
+	})
+}
+
 func TestFreshnessHoldsByWhicheverClockIsRight(t *testing.T) {
 	const stopped = 100 * hour
 	v := View{Present: stopped + 28_000}

@@ -70,8 +70,8 @@ func (w *Watcher) learnSplits(s *store, r Replica) {
 }
 
 func (w *Watcher) setLayout(l *topology.Layout) {
+	w.view.Store(nil) // first, so that whoever finds the new layout gets no view of the old
 	w.layout.Store(l)
-	w.view = nil
 }
 
 // speaksFor reports whether a replica's word on a shard's split counts. It must be of the history

@@ -111,3 +111,11 @@ func TestAFileFromBeforeASplitNeedsItsEntriesInTheChildToo(t *testing.T) {
 	v.Timelines[2] = Timeline{{9, 1}}
 	require.False(t, v.Reaches(ends))
 }
+
+func TestTheErrorForAShardOnUnknownStoresBlamesTheTopology(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		_, own, hear := beforeASplit()
+		v, now := hear(own[0], splitParent), monotonic.Now()
+		require.ErrorContains(t, v.lost(v.uncovered(Demand{}, now), now), "shard 2 (no store in this node's topology has it")
+	})
+}

@@ -187,7 +187,8 @@ func (w *Watcher) commits(shard int, now time.Time) bool {
 // forget leaves the node as if it had just started, but for the timelines. The changes of
 // all shards are in one log, so all must be heard again.
 func (w *Watcher) forget(now time.Time) {
-	w.generation, w.forgotAt, w.frontier, w.view = w.generation+1, now, NewFrontier(w.timelines()), nil
+	w.view.Store(nil)
+	w.generation, w.forgotAt, w.frontier = w.generation+1, now, NewFrontier(w.timelines())
 	w.heard, w.writable, w.changes = math.MinInt64, math.MinInt64, changeLog{}
 	for shard := range w.shards {
 		w.shards[shard].forgetProgress()

@@ -74,6 +74,8 @@ type View struct {
 	weakest     Holder    // has no more than any of pinnedBy
 	pinnedBy    []*Holder // by shard: a replica that is no further than pin, or nil if none serves
 	built       time.Time
+	life        time.Duration // for which it is handed out
+	usedAt      time.Time     // Watcher.usedAt when it was built
 	clock       time.Time     // the median of the shards' clocks when it was built, or zero if none is known
 	skew        time.Duration // how far this node's clock is ahead of the stores'
 	compared    bool          // with some store's
@@ -145,20 +147,47 @@ func (v *View) ClockIsOff() bool { return v.skew.Abs() > maxSkew }
 
 // View returns what is known now, give or take viewLife. A read needs Cover or OwnView.
 func (w *Watcher) View() *View {
+	if v := w.youngView(); v != nil {
+		return v
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.currentView()
 }
 
+// youngView returns the last view if that may still be handed out, or else nil. It needs no lock.
+func (w *Watcher) youngView() *View {
+	v := w.view.Load()
+	if v == nil {
+		return nil
+	}
+	if age := monotonic.Since(v.built); age > v.life || jumped(v.wall, w.Wall(), age) {
+		return nil
+	}
+	return v
+}
+
+// currentView is for a caller that holds mu.
 func (w *Watcher) currentView() *View {
-	life := w.viewLife()
-	if w.stretched { // No read gets this one.
-		life = pollTime
+	if v := w.youngView(); v != nil {
+		return v
 	}
-	if now := monotonic.Now(); w.view == nil || now.Sub(w.view.built) > life || jumped(w.view.wall, w.Wall(), now.Sub(w.view.built)) {
-		w.view = w.build(now)
+	return w.renewView()
+}
+
+// renewView is for a caller that holds mu.
+func (w *Watcher) renewView() *View {
+	v := w.build(monotonic.Now())
+	w.view.Store(v)
+	return v
+}
+
+// renewEarly follows each report. All stores are polled at once, so a read that found the view expired just then would wait
+// for the rest of their reports. The caller holds mu.
+func (w *Watcher) renewEarly() {
+	if v := w.view.Load(); v != nil && len(w.stores) > alwaysPolled && monotonic.Since(w.usedAt) < Lease && monotonic.Since(v.built) > v.life/4*3 {
+		w.renewView()
 	}
-	return w.view
 }
 
 // viewLife is longer in a large cluster, whose view takes a millisecond or more to build. The caller holds mu.
@@ -174,7 +203,7 @@ func jumped(from, to time.Time, apart time.Duration) bool {
 
 func (w *Watcher) build(now time.Time) *View {
 	layout := w.Layout()
-	v := &View{Heard: w.heard, Changes: w.changes.list(), Layout: layout, Shards: make([][]Holder, layout.Span()), built: now, wall: w.Wall()}
+	v := &View{Heard: w.heard, Changes: w.changes.list(), Layout: layout, Shards: make([][]Holder, layout.Span()), built: now, life: w.viewLife(), usedAt: w.usedAt, wall: w.Wall()}
 	histories := ofEachShard(w.shards, func(r *shardRecord) uint64 { return r.history })
 	v.Timelines, v.Histories, v.Generation = w.timelines(), digestIn(layout, histories), w.generation
 	v.historyOf, v.Frontier = histories, w.frontier

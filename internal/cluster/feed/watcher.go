@@ -46,8 +46,12 @@ type Watcher struct {
 	rounds       chan *round    // has nextRound, until that begins
 	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 
-	held   heldPins
-	layout atomic.Pointer[topology.Layout] // changes only under mu
+	held heldPins
+
+	// These change only under mu. Reads and writes load them without it, or each would queue among the reports of all stores.
+	layout        atomic.Pointer[topology.Layout]
+	view          atomic.Pointer[View] // nil if a report has come that the next query must not miss
+	shownSettings atomic.Pointer[settings.Settings]
 
 	mu          sync.Mutex
 	zone        string
@@ -65,7 +69,6 @@ type Watcher struct {
 	clock       time.Time // View.clock, as of clockAt
 	clockAt     time.Time
 	changes     changeLog
-	view        *View              // nil if a report has come that the next query must not miss
 	directory   *summary.Directory // of the last view's pin
 	nextRound   *round             // nil if nobody waits for one
 
@@ -83,8 +86,6 @@ type Watcher struct {
 	// See idle.go.
 	usedAt         time.Time         // of the last read or write
 	takesForwarded bool              // it has been offered a report since
-	stretched      bool              // some store has had a napLease since
-	taken          uint64            // reports
 	forwarders     []string          // the query nodes before this one
 	spareable      map[string]*store // by name: those that are not alwaysPolled
 }
@@ -112,9 +113,7 @@ type store struct {
 	seenUntil   time.Time // leased, but a read does not void it
 	writtenBy   time.Time // its last report was written no later
 	forwardedAt time.Time
-	naps        bool // and so has a napLease
 	last        report
-	taken       uint64 // Watcher.taken, at that report
 	forwardable []byte // made of last, or nil
 
 	pollers map[string]int64 // as in its report
@@ -182,7 +181,8 @@ func (w *Watcher) SetTopology(t *topology.Topology) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	self, _ := t.Node(w.name)
-	w.zone, w.view = self.Zone, nil
+	w.zone = self.Zone
+	w.view.Store(nil)
 	gone := map[string]*store{}
 	for _, s := range w.stores {
 		gone[s.node.Name] = s
@@ -261,9 +261,10 @@ func (w *Watcher) HeardByOthers() map[string]int64 {
 
 // Settings returns the newest settings that this node has heard of. Their version is 0 if there are none.
 func (w *Watcher) Settings() settings.Settings {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.settings.Settings
+	if s := w.shownSettings.Load(); s != nil {
+		return *s
+	}
+	return settings.Settings{}
 }
 
 // Wall reads this node's wall clock.

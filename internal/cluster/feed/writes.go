@@ -22,8 +22,6 @@ type Writes struct {
 	// trusted once a sender's samples agree with them. Stores and query nodes pass that on to each other, and keep it
 	// only in memory. So it is forgotten just when the running clocks are.
 	TrustedClocks map[int]int64
-	// Idle says that the node has lately had no sender, and no read either. See idle.go.
-	Idle bool
 }
 
 // A clockCopy is a reading of a shard's clock, which this node keeps running.

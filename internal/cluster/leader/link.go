@@ -121,7 +121,7 @@ func (l Link) CheckEra(ctx context.Context, leader string, era, entries uint64) 
 	return nil
 }
 
-// Hedge sends a request to the leader and, once that link is stuck or clogged, by way of each
+// Hedge sends a request to the leader and, once that link is stuck or congested, by way of each
 // follower too: after a few lost packets TCP waits for seconds. A leader that is
 // only busy still answers pings, and so gets no copies to add to its work. A leader that is newer than this node's topology can be reached only that way.
 func (l Link) Hedge(ctx context.Context, leaderName, method string, request []byte) ([]byte, error) {
@@ -144,7 +144,7 @@ func (l Link) Hedge(ctx context.Context, leaderName, method string, request []by
 	probe := time.NewTicker(ProbeInterval)
 	defer probe.Stop()
 	for silence, relayed := leader.Overdue(), false; ; {
-		if !relayed && (silence >= Patience+4*peers.Delay() || leader.Flow() == transport.Clogged || !peers.Lists(leaderName)) {
+		if !relayed && (silence >= Patience+4*peers.Delay() || leader.Flow() == transport.Congested || !peers.Lists(leaderName)) {
 			relayed = true
 			for _, name := range l.client.Holders(l.shard) {
 				if name != leaderName && len(calls) < cap(outcomes) {

@@ -310,9 +310,19 @@ func TestGrowthTakesNoShardFromAQueryNodeInReach(t *testing.T) {
 	require.False(t, waitsLongFor(t, func(next *topology.Topology) { next.Nodes = next.WithRole(topology.Store) }), "they will never get a file that drops them")
 }
 
-func TestKnownARetirementTakesNoShardFromAQueryNodeInReach(t *testing.T) {
-	waits := waitsLongFor(t, func(next *topology.Topology) { next.Nodes[1].Retired = true })
-	known.Bug(t, "OU5", func(t known.T) { require.True(t, waits) })
+func TestARetirementTakesNoShardFromAQueryNodeInReach(t *testing.T) {
+	require.True(t, waitsLongFor(t, func(next *topology.Topology) { next.Nodes[1].Retired = true }))
+}
+
+func TestTheRetirementOfADeadStoreWaitsForAQueryNodeOnlyAWhile(t *testing.T) {
+	inFleet(t, 3, true, func(t *testing.T, f *fleet) {
+		f.keepers[0].current.Nodes[1].RPC = "nowhere:1"
+		moved := f.first.WithNodes(append(slices.Clone(f.first.Nodes), topology.Node{Name: "new", Role: topology.Store}))
+		moved.Shards[0], moved.Nodes[1].Retired = []string{"new"}, true
+		require.True(t, f.keepers[0].PutsOff(t.Context(), moved))
+		time.Sleep(copyTime)
+		require.False(t, f.keepers[0].PutsOff(t.Context(), moved))
+	})
 }
 
 func TestKnownANodeWithoutAFileGetsAVersionThatWasCopied(t *testing.T) {

@@ -3,7 +3,7 @@
 // A shard's summary lists the keys of its series, each with a span of sample time. It may claim too much, never too
 // little. So a shard that no selector matches, by a summary that covers the read's pin, would add nothing to the answer.
 //
-// A summary comes from the series themselves, and so is right wherever they were placed. docs/skipping.md has the rule.
+// A summary comes from the series themselves, and so is right wherever they were placed. docs/internals/skipping.md has the rule.
 package summary
 
 import (

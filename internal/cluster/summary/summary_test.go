@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
@@ -19,7 +20,10 @@ import (
 )
 
 // The plain rule: a shard is asked if some key of its own matches, in a span that the window can reach.
-func TestAFinderAgreesWithALookAtEveryKey(t *testing.T) {
+// The clock is fake, since a finder that has taken mostTime asks more shards.
+func TestAFinderAgreesWithALookAtEveryKey(t *testing.T) { bubble.Test(t, agreesWithALookAtEveryKey) }
+
+func agreesWithALookAtEveryKey(t *testing.T) {
 	for seed := range uint64(20) {
 		r := rand.New(rand.NewPCG(seed, 0))
 		pick := func(values ...string) string { return values[r.IntN(len(values))] }

@@ -6,13 +6,13 @@
 //
 // The receiver of a large body reserves the memory first. If there is none, only that call fails.
 //
-//	call.go       calls, alone or in a [Batch]
-//	health.go     the one place that judges whether a peer answers
-//	clog.go       whether the link to a peer that does is too slow to use
-//	handshake.go  who may open a link, and which version of the protocol it speaks
-//	link.go       the dialling end of a link; serverlink.go is the other end
-//	quota.go      how many links and calls a server takes
-//	outbox.go     writes frames; frame.go reads them
+//	call.go        calls, alone or in a [Batch]
+//	health.go      the one place that judges whether a peer answers
+//	congestion.go  whether the link to a peer that does is too slow to use
+//	handshake.go   who may open a link, and which version of the protocol it speaks
+//	link.go        the dialling end of a link; serverlink.go is the other end
+//	quota.go       how many links and calls a server takes
+//	outbox.go      writes frames; frame.go reads them
 package transport
 
 import (

@@ -46,8 +46,6 @@ const (
 	pingAfter = 15 * time.Millisecond
 	// and keepAlive the same for any other. The server drops a link on which it hears nothing.
 	keepAlive = 2500 * time.Millisecond
-	// A link that rests is pinged after restFor, or up to a keepAlive later.
-	restFor = deafAfter - 2*keepAlive - time.Second
 	// checkEvery spaces the checks of a peer that owes an answer.
 	checkEvery = 10 * time.Millisecond
 	// To be Lost, a peer must also stay silent through a number of checks, worth half of that time.
@@ -88,21 +86,6 @@ func (p *Peer) Probe() Health {
 		l.outbox.flush()
 	}
 	return p.Health()
-}
-
-// Rest is for a caller that expects nothing of the peer. If it is called more often than keepAlive, the link
-// gets only the pings that keep it open, and gets them during those calls. It dials no peer.
-func (p *Peer) Rest() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	switch {
-	case p.link == nil || p.link.ctx.Err() != nil || p.askedAt.Load() != 0:
-	case p.uptime()-p.heardAt.Load() < int64(restFor):
-		p.timer.Reset(keepAlive)
-	default:
-		p.expectSign()
-		p.link.outbox.send(frame{kind: kindPing})
-	}
 }
 
 // Silence is Probe for a caller that has bounds of its own.

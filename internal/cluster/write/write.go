@@ -49,6 +49,8 @@ type Origin struct {
 	Exemplars *exemplarspb.List
 	// Placement is nil if no series in the batch has a row, and the cluster's epoch is 0. It needs cluster version 4.
 	Placement *Placement
+	// Relabelled is nil if no rule has changed the labels of any record. It needs cluster version 4.
+	Relabelled *Relabelled
 }
 
 const (
@@ -59,6 +61,7 @@ const (
 	pulsesFlag
 	exemplarsFlag
 	placementFlag
+	relabelledFlag
 )
 
 func (o Origin) Encode(e *wire.Encoder) {
@@ -84,6 +87,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	if o.Placement != nil {
 		flags |= placementFlag
 	}
+	if o.Relabelled != nil {
+		flags |= relabelledFlag
+	}
 	e.Byte(flags)
 	e.Varint(o.After)
 	if flags&rangeFlag != 0 {
@@ -100,6 +106,9 @@ func (o Origin) Encode(e *wire.Encoder) {
 	}
 	if o.Placement != nil {
 		e.Message(o.Placement)
+	}
+	if o.Relabelled != nil {
+		e.Message(o.Relabelled)
 	}
 }
 
@@ -124,6 +133,10 @@ func DecodeOrigin(d *wire.Decoder) Origin {
 	if flags&placementFlag != 0 {
 		o.Placement = new(Placement)
 		d.Message(o.Placement)
+	}
+	if flags&relabelledFlag != 0 {
+		o.Relabelled = new(Relabelled)
+		d.Message(o.Relabelled)
 	}
 	return o
 }

@@ -57,6 +57,8 @@ type Source struct {
 // A Decoder reads one request into a Sink.
 type Decoder struct {
 	out     Sink
+	rows    RowSink // out, or nil
+	scan    rowScan
 	symbols []string
 	series  Series
 
@@ -66,7 +68,10 @@ type Decoder struct {
 }
 
 // New returns a decoder for one request.
-func New(out Sink, from Source) *Decoder { return &Decoder{out: out, series: Series{Source: from}} }
+func New(out Sink, from Source) *Decoder {
+	rows, _ := out.(RowSink)
+	return &Decoder{out: out, rows: rows, series: Series{Source: from}}
+}
 
 // Fill has the sink call read, which decodes the whole message, once or twice.
 func (d *Decoder) Fill(read func() error) error {

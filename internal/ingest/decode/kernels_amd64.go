@@ -24,3 +24,14 @@ func findFieldsAVX512(c *labelCache, encoded []byte, found []labelNumber) (count
 
 //go:noescape
 func joinLabelsAVX512(c *labelCache, numbers []labelNumber, dropped marks, key *byte, out *sums)
+
+func scanRows(c *labelCache, orders *labelOrders, scan *rowScan) {
+	if hasAVX512 {
+		scanRowsAVX512(c, orders, scan)
+	} else {
+		scanRowsPlainly(c, orders, scan)
+	}
+}
+
+//go:noescape
+func scanRowsAVX512(c *labelCache, orders *labelOrders, scan *rowScan)

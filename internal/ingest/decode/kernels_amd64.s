@@ -1,5 +1,6 @@
 #include "go_asm.h"
 #include "textflag.h"
+#include "labels_amd64.h"
 
 // See kernels.go. These use only the registers from Z16 on, which need no VZEROUPPER.
 
@@ -30,14 +31,7 @@ field:
 	CMPQ    DI, R10
 	JEQ     done
 
-	// fieldSlot
-	MOVQ    -8(SI)(CX*1), AX
-	BSWAPQ  AX
-	IMULQ   R11, AX
-	ADDQ    (SI), AX
-	IMULQ   R12, AX
-	SHRQ    $(64-const_slotBits), AX
-	MOVWQZX labelCache_slots(R8)(AX*2), AX
+	SLOT(-8(SI)(CX*1))
 	IMUL3Q  $label__size, AX, BX
 	ADDQ    labelCache_labels(R8), BX
 	CMPQ    CX, (label_field+8)(BX)
@@ -109,23 +103,10 @@ label:
 	JNZ     sender
 
 kept:
-	VPADDQ  label_hash(BX), Y16, Y16
-	MOVLQZX label_pairAt(BX), AX
-	MOVLQZX label_pairBytes(BX), DX
+	KEEP(R9)
+	JMP label
 
-copy:
-	VMOVDQU64 (R9)(AX*1), Z17
-	VMOVDQU64 Z17, (DI)
-	CMPQ      DX, $64
-	JGT       long
-	ADDQ      DX, DI
-	JMP       label
-
-long:
-	ADDQ $64, AX
-	ADDQ $64, DI
-	SUBQ $64, DX
-	JMP  copy
+	LONG_PAIR
 
 sender: // Only such a label is ever dropped.
 	SHLQ  $16, R13

@@ -9,3 +9,5 @@ func findFields(c *labelCache, encoded []byte, found []labelNumber) (count, at i
 func joinLabels(c *labelCache, numbers []labelNumber, dropped marks, key []byte, out *sums) {
 	joinLabelsPlainly(c, numbers, dropped, key, out)
 }
+
+func scanRows(c *labelCache, orders *labelOrders, scan *rowScan) { scanRowsPlainly(c, orders, scan) }

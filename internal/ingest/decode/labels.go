@@ -23,6 +23,7 @@ type labelCache struct {
 	pairs  []byte  // their shares of a key, with pairSlack to spare
 	slots  [1 << slotBits]labelNumber
 	names  [1 << nameBits]knownName
+	ranks  nameRanks
 
 	series [MaxLabels]labelNumber // the labels of the current series
 }
@@ -39,7 +40,7 @@ type label struct {
 	// Its shares of the series' Hash, of JobHash, and of the rest of TargetHash. The kernels need them in this order.
 	hash, jobHash, instanceHash topology.Hash
 
-	order             uint64 // see orderOf
+	order             uint64 // see nameRanks
 	marks             marks  // none if the value is empty
 	pairAt, pairBytes uint32 // in labelCache.pairs
 
@@ -80,14 +81,9 @@ const (
 func (m marks) replicaOf() pairSet { return pairSet(m) }
 func (m marks) clusterOf() pairSet { return pairSet(m >> 8) }
 
-// orderOf returns the first bytes of a name. Names for which it differs are in its order.
-func orderOf(name string) uint64 {
-	var first [8]byte
-	copy(first[:], name)
-	return binary.BigEndian.Uint64(first[:])
-}
-
 var labelCaches = sync.Pool{New: func() any { return &labelCache{labels: make([]label, 1, 64), pairs: make([]byte, 0, 2<<10)} }}
+
+func (c *labelCache) isFull() bool { return len(c.labels) > keptLabels || len(c.pairs) > keptPairBytes }
 
 // forget empties the cache, but for its names.
 func (c *labelCache) forget() {
@@ -101,6 +97,7 @@ func (c *labelCache) release() {
 	if cap(c.labels) <= 2*keptLabels && cap(c.pairs) <= 2*keptPairBytes {
 		c.forget()
 		clear(c.names[:])
+		c.ranks = slices.Delete(c.ranks, 0, len(c.ranks))
 		labelCaches.Put(c)
 	}
 }
@@ -142,11 +139,19 @@ func (c *labelCache) find(name, value string, from *Source) labelNumber {
 	return *slot
 }
 
+// addField is add for a label that findFields is to find. It returns its number.
+func (c *labelCache) addField(field, name, value []byte, from *Source) labelNumber {
+	slot := c.fieldSlot(field)
+	c.add(slot, view(name), view(value), from).field = view(field)
+	return *slot
+}
+
 // add works out a new label, and puts its number in a slot.
 func (c *labelCache) add(slot *labelNumber, name, value string, from *Source) *label {
 	n := &c.names[mix(sketch(name), 0, nameBits)]
 	if n.name != name {
 		*n = nameOf(name, from)
+		n.order = c.ranks.orderOf(name)
 	}
 	*slot = labelNumber(len(c.labels))
 	c.labels = slices.Grow(c.labels, 1)[:len(c.labels)+1] // It is zero: see forget.
@@ -178,7 +183,7 @@ func (c *labelCache) add(slot *labelNumber, name, value string, from *Source) *l
 
 func nameOf(name string, from *Source) knownName {
 	replicaOf, clusterOf := pairsOf(from.HA, name)
-	n := knownName{name, orderOf(name), topology.HashName(name), marks(replicaOf) | marks(clusterOf)<<8}
+	n := knownName{name: name, hash: topology.HashName(name), marks: marks(replicaOf) | marks(clusterOf)<<8}
 	switch name {
 	case model.MetricNameLabel:
 		n.marks |= metricMark

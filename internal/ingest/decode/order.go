@@ -2,8 +2,46 @@ package decode
 
 import (
 	"cmp"
+	"math"
 	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/topology"
 )
+
+// nameRanks gives each label name of a request a number, its order. Names with different orders are in that order.
+// The first mostRanked nearly always have one of their own, however alike they begin.
+type nameRanks []nameRank
+
+type nameRank struct {
+	name  string
+	order uint64
+}
+
+const (
+	mostRanked = 256
+	// hiddenOrder is that of the last hidden label. Nearly all names come after it.
+	hiddenOrder = 1 << 32
+)
+
+func (r *nameRanks) orderOf(name string) uint64 {
+	if len(*r) == 0 {
+		*r = append(*r, nameRank{"", 0}, nameRank{max(tenant.StoredLabel, topology.CopyLabel), hiddenOrder})
+	}
+	i, found := slices.BinarySearchFunc(*r, name, func(n nameRank, name string) int { return cmp.Compare(n.name, name) })
+	if found {
+		return (*r)[i].order
+	}
+	below, above := (*r)[i-1].order, uint64(math.MaxUint64)
+	if i < len(*r) {
+		above = (*r)[i].order
+	}
+	if above-below < 2 || len(*r) == mostRanked { // No later name is put between these two either.
+		return below
+	}
+	*r = slices.Insert(*r, i, nameRank{name, below + (above-below)/2})
+	return (*r)[i].order
+}
 
 // labelOrders sorts the labels of series. Some senders, such as vmagent, leave them as a scrape had them, with the target's last.
 // Series with as many labels then mostly need the same moves, so those are kept.

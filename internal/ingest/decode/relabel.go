@@ -7,10 +7,10 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
-	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -22,20 +22,12 @@ import (
 type Relabeller struct {
 	rules      []*relabel.Config
 	dropLabels []string
-	claims     *claims // nil if the rules only keep or drop whole series
+	changes    bool // or else the rules only keep or drop whole series
 }
 
-// NewRelabeller takes valid rules, the labels to drop after those, and the memory for finding merged series.
-// It carries on from the tenant's last Relabeller, unless that is nil.
-func NewRelabeller(rules []*relabel.Config, dropLabels []string, bytes int64, last *Relabeller) *Relabeller {
-	r := &Relabeller{rules: rules, dropLabels: dropLabels}
-	if len(dropLabels) > 0 || slices.ContainsFunc(rules, changesLabels) {
-		if r.claims = new(claims); last != nil && last.claims != nil {
-			r.claims = last.claims
-		}
-		r.claims.resize(bytes)
-	}
-	return r
+// NewRelabeller takes valid rules, and the labels to drop after those.
+func NewRelabeller(rules []*relabel.Config, dropLabels []string) *Relabeller {
+	return &Relabeller{rules: rules, dropLabels: dropLabels, changes: len(dropLabels) > 0 || slices.ContainsFunc(rules, changesLabels)}
 }
 
 func changesLabels(rule *relabel.Config) bool {
@@ -68,20 +60,15 @@ type relabelling struct {
 	Sink
 	*Relabeller
 	dropped *Dropped
-	plain   map[uint64]bool // the hashes of the request's unchanged series, up to mostPlain
 
 	// These are of the current series.
-	fate           fate
-	sent           *Series
-	result         Series // if it has changed
-	origin, stored uint64 // the hashes of the keys of sent and of result
+	fate   fate
+	sent   *Series
+	result Series // if it has changed
 
 	scratch labels.ScratchBuilder
 	builder *labels.Builder
 }
-
-// mostPlain is many times what a sender puts in a request. Nothing reserves its memory.
-const mostPlain = 1 << 15
 
 func (r *relabelling) Fill(decode func() error) error {
 	return r.Sink.Fill(func() error {
@@ -107,26 +94,19 @@ func (r *relabelling) StartSeries(s *Series) error {
 		r.fate = dropped
 		return r.Spell(s.Taken)
 	}
-	if r.claims == nil {
+	if !r.changes || s.Version < version.V4 { // Before that, no shard could tell that two series merge.
 		return r.Sink.StartSeries(s)
 	}
-	r.origin = xxhash.Sum64(s.Key)
 	after := r.builder.Del(r.dropLabels...).Labels()
 	r.Account().Litter(int64(before.ByteSize() + after.ByteSize()))
 	if labels.Equal(before, after) {
-		if r.plain == nil {
-			r.plain = map[uint64]bool{}
-		}
-		if len(r.plain) < mostPlain {
-			r.plain[r.origin] = true
-		}
 		return r.Sink.StartSeries(s)
 	}
 	if r.change(after); r.result.Flaw != "" {
 		r.fate = flawed
 		return r.Spell(s.Taken)
 	}
-	r.fate, r.stored = changed, xxhash.Sum64(r.result.Key)
+	r.fate, r.result.SentAs = changed, xxhash.Sum64(s.Key)|1
 	return r.Sink.StartSeries(&r.result)
 }
 
@@ -156,14 +136,7 @@ func (r *relabelling) Add(t int64, f float64, histogram []byte) error {
 		r.Invalid(func() string {
 			return fmt.Sprintf("series %s: after the tenant's relabelling, %s", r.sent, r.result.Flaw)
 		})
-	case r.fate == changed && (r.plain[r.stored] || !r.claims.admit(r.stored, r.origin, t, histogram == nil && value.IsStaleNaN(f))):
-		r.Invalid(func() string {
-			return fmt.Sprintf("series %s: the tenant's relabelling would merge it with another as %s: drop the whole series, or keep a label that tells them apart", r.sent, &r.result)
-		})
 	default:
-		if r.fate == unchanged && r.claims != nil {
-			r.claims.contest(r.origin, t)
-		}
 		return r.Sink.Add(t, f, histogram)
 	}
 	return nil

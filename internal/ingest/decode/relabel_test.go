@@ -2,21 +2,18 @@ package decode
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
-	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
-	"github.com/fanoutdb/fanout/test/known"
 )
 
 // storingSink lists each sample by its series' key.
@@ -24,10 +21,11 @@ type storingSink struct {
 	resultSink
 	key             string
 	stored, refused []string
+	sentAs          []uint64
 }
 
 func (s *storingSink) StartSeries(series *Series) error {
-	s.key = string(series.Key)
+	s.key, s.sentAs = string(series.Key), append(s.sentAs, series.SentAs)
 	return nil
 }
 
@@ -46,10 +44,10 @@ func relabellerOf(t testing.TB, rules string, dropLabels ...string) *Relabeller 
 	for _, c := range configs {
 		require.NoError(t, c.Validate(model.UTF8Validation))
 	}
-	return NewRelabeller(configs, dropLabels, 1<<20, nil)
+	return NewRelabeller(configs, dropLabels)
 }
 
-// sendThrough makes one request of samples such as "name a=1 b=2", at some second. One that ends in "!" is a stale marker.
+// sendThrough makes one request of samples such as "name a=1 b=2", at some second.
 func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (out *storingSink, dropped Dropped) {
 	out = new(storingSink)
 	d := New(r.Before(out, &dropped), Source{HA: []HALabelPair{{Replica: "replica", Cluster: "cluster"}}, Version: version.V4, Owner: "team"})
@@ -58,9 +56,6 @@ func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (o
 			var sent []labels.Label
 			labelsOfWords(text).Range(func(l labels.Label) { sent = append(sent, l) })
 			s := Sample{Labels: sent, T: 1000 * second}
-			if strings.HasSuffix(text, "!") {
-				s.F = math.Float64frombits(value.StaleNaN)
-			}
 			require.NoError(t, d.Add(&s))
 		}
 		return nil
@@ -69,7 +64,7 @@ func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (o
 }
 
 func labelsOfWords(text string) labels.Labels {
-	return labels.FromStrings(strings.FieldsFunc("__name__="+text, func(c rune) bool { return c == ' ' || c == '=' || c == '!' })...)
+	return labels.FromStrings(strings.FieldsFunc("__name__="+text, func(c rune) bool { return c == ' ' || c == '=' })...)
 }
 
 func TestRelabelledSeriesAreStoredAsIfTheyHadBeenSentSo(t *testing.T) {
@@ -98,49 +93,23 @@ func TestRelabellingCannotMakeASeriesThatCouldNotBeSent(t *testing.T) {
 	}
 }
 
-func TestRelabellingMergesNoSeriesThatAreSentAtOnce(t *testing.T) {
-	type request struct {
-		second int64
-		series string // with commas between them
-		stored int
-	}
-	for name, story := range map[string][]request{
-		"in one request":        {{0, "a pod=1,a pod=2", 1}, {15, "a pod=1,a pod=2", 0}},
-		"in several":            {{0, "a pod=1", 1}, {1, "a pod=2", 0}, {15, "a pod=1", 0}, {290, "a pod=1", 0}, {305, "a pod=1", 1}},
-		"beside an unchanged":   {{0, "a,a pod=1", 1}, {15, "a pod=1", 1}, {16, "a", 1}, {30, "a pod=1", 0}, {31, "a", 1}},
-		"after a silence":       {{0, "a pod=1", 1}, {301, "a pod=2", 1}, {0, "a pod=1", 1}, {316, "a pod=2", 1}},
-		"after a marker":        {{0, "a pod=1", 1}, {15, "a pod=1!", 1}, {16, "a pod=2", 1}, {15, "a pod=1!", 1}, {31, "a pod=2", 1}},
-		"before a late marker":  {{0, "a pod=1", 1}, {16, "a pod=2", 0}, {15, "a pod=1!", 1}, {31, "a pod=2", 1}},
-		"once a rival has gone": {{0, "a pod=1", 1}, {1, "a pod=2", 0}, {16, "a pod=2!", 0}, {30, "a pod=1", 1}},
-		"different series":      {{0, "a pod=1,b pod=1,a pod=1 n=1", 3}, {15, "a pod=1", 1}},
-	} {
-		r := relabellerOf(t, "", "pod")
-		for i, step := range story {
-			series := strings.Split(step.series, ",")
-			got, _ := sendThrough(t, r, step.second, series...)
-			require.Len(t, got.stored, step.stored, "%s: request %d", name, i)
-			require.Len(t, got.refused, len(series)-step.stored, "%s: request %d", name, i)
-			r = NewRelabeller(nil, r.dropLabels, 1<<20, r) // as after a change of the file
-		}
-	}
+func TestAChangedSeriesSaysWhatItWasSentAs(t *testing.T) {
+	got, _ := sendThrough(t, relabellerOf(t, "", "pod"), 0, "a pod=1", "a", "a pod=2", "a pod=1")
+	first, second := got.sentAs[0], got.sentAs[2]
+	require.Equal(t, []uint64{first, 0, second, first}, got.sentAs)
+	require.NotContains(t, []uint64{0, second}, first)
+	require.NotZero(t, second)
 }
 
-func TestKnownRelabellingMergesNoSeriesThatReachTwoNodes(t *testing.T) {
-	first, _ := sendThrough(t, relabellerOf(t, "", "pod"), 0, "a pod=1")
-	require.Len(t, first.stored, 1)
-	second, _ := sendThrough(t, relabellerOf(t, "", "pod"), 1, "a pod=2")
-	known.Bug(t, "RM1", func(t known.T) { require.Empty(t, second.stored) })
-}
-
-func TestClaimsStayWithinTheirMemory(t *testing.T) {
-	var c claims
-	c.resize(100 * claimBytes)
-	for i := range uint64(1000) {
-		require.True(t, c.admit(i+1, i, 0, false))
-		require.True(t, c.admit(0, 0, 0, false))
+func TestNoLabelIsChangedBeforeShardsCanTellAMerge(t *testing.T) {
+	out, dropped := new(storingSink), new(Dropped)
+	d := New(relabellerOf(t, "[{source_labels: [pod], regex: '2', action: drop}]", "pod").Before(out, dropped), Source{Version: version.V3})
+	for _, pod := range []string{"1", "2"} {
+		require.NoError(t, d.Add(&Sample{Labels: []labels.Label{{Name: "__name__", Value: "a"}, {Name: "pod", Value: pod}}}))
 	}
-	require.LessOrEqual(t, len(c.newer)+len(c.older), 100)
-	require.False(t, c.admit(0, 1, 0, false), "one that is in use stays")
+	require.Equal(t, []uint64{0}, out.sentAs)
+	require.Contains(t, out.stored[0], "pod")
+	require.Equal(t, 1, dropped.Floats)
 }
 
 // BenchmarkRelabelling gives the time to decode one series of remote write, with each kind of rule.

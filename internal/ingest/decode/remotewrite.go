@@ -53,14 +53,19 @@ func (d *Decoder) Version1(message []byte) error {
 	for f.Next() {
 		switch f.Tag {
 		case v1Series:
+			rows := 0
 			rest, err := d.labels1(f.Bytes())
 			if err == nil {
 				err = d.samples(rest, v1Histogram)
 			}
+			if err == nil {
+				rows, err = d.readRows(&f)
+			}
 			if err != nil {
 				return err
 			}
-			if count++; count%foresightSeries == 0 {
+			if count += 1 + rows; count >= foresightSeries {
+				count = 0
 				d.out.Foresee(f.at, len(message)-f.at)
 			}
 		case v1Metadata:
@@ -100,18 +105,21 @@ func (d *Decoder) labels1(series []byte) (rest []byte, err error) {
 		switch field := series[start:f.at]; {
 		case !ok:
 			return nil, errProtobuf
-		case len(field) < shortestField || len(field) > longestField || len(field) != fieldOverhead+len(name)+len(value):
+		case !isFindable(field, name, value):
 			s.Add(view(name), view(value))
 		case s.admit(view(name), view(value)):
-			slot := s.cache.fieldSlot(field)
-			s.cache.add(slot, view(name), view(value), &s.Source).field = view(field)
-			s.push(*slot)
+			s.push(s.cache.addField(field, name, value, &s.Source))
 		}
 	}
 }
 
 // fieldOverhead is what a short label of version 1.0 takes beside its name and value, in the usual encoding.
 const fieldOverhead = 6
+
+// isFindable reports whether the field of a label is one that findFields can look up.
+func isFindable(field, name, value []byte) bool {
+	return len(field) >= shortestField && len(field) <= longestField && len(field) == fieldOverhead+len(name)+len(value)
+}
 
 // addKnownFields adds the labels at the start of encoded that the cache has, which spares parsing them. It returns how many bytes they take.
 func (s *Series) addKnownFields(encoded []byte) int {

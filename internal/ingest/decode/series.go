@@ -37,6 +37,9 @@ type Series struct {
 	// JobHash is the share in Hash of the labels job and namespace, or 0 without a job. TargetHash adds that of instance.
 	JobHash, TargetHash topology.Hash
 
+	// SentAs is 0, unless relabelling has made the series of another. Then it is a hash of that one's Key: see write.Relabelled.
+	SentAs uint64
+
 	// MayHaveCounterpart is false if pairs.Counterpart would find none.
 	MayHaveCounterpart bool
 
@@ -57,7 +60,7 @@ func (s *Series) reset() {
 	if s.cache == nil {
 		s.cache = labelCaches.Get().(*labelCache)
 		s.hide(nil)
-	} else if len(s.cache.labels) > keptLabels || len(s.cache.pairs) > keptPairBytes {
+	} else if s.cache.isFull() {
 		s.cache.forget()
 		s.senders.lastLabels = 0
 	}
@@ -151,9 +154,6 @@ func (s *Series) join() {
 	}
 	joinLabels(s.cache, s.cache.series[:s.count], marks(s.dropped), s.key[s.hidden:], &s.sums)
 }
-
-// Nearly all names come after those of the hidden labels.
-var hiddenOrder = max(orderOf(tenant.StoredLabel), orderOf(topology.CopyLabel))
 
 // hide has keys begin with the labels that name the tenant and a sender, which may be nil.
 func (s *Series) hide(from *Sender) {

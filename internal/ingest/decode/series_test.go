@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -43,6 +44,7 @@ func (*resultSink) Fill(decode func() error) error { return decode() }
 func (*resultSink) Spell(int) error                { return nil }
 func (*resultSink) Foresee(int, int)               {}
 func (*resultSink) Invalid(describe func() string) { describe() }
+func (*resultSink) Describe(metadata.Entry, bool)  {}
 func (*resultSink) TakesExemplars() bool           { return false }
 
 func (r *resultSink) StartSeries(s *Series) error {
@@ -209,6 +211,7 @@ func requireAsPlain(t *testing.T, all []prompb.TimeSeries, from Source) (good in
 	message2, err := v2.Marshal()
 	require.NoError(t, err)
 
+	requireRowsAsSeries(t, message1, from)
 	for protocol, read := range map[string]func(*Decoder) error{
 		"1.0": func(d *Decoder) error { return d.Version1(message1) },
 		"2.0": func(d *Decoder) error { return d.Version2(message2) },
@@ -285,6 +288,7 @@ func FuzzVersion1(f *testing.F) {
 		}
 		from := randomSource(rand.New(rand.NewPCG(seed, 862)))
 		withEachKernel(func() {
+			requireRowsAsSeries(t, message, from)
 			sink := new(resultSink)
 			if d := New(sink, from); d.Fill(func() error { return d.Version1(message) }) == nil {
 				require.Len(t, sink.results, len(sent.Timeseries))

@@ -46,10 +46,11 @@ move:
 	CMPQ    DX, CX
 	JB      overlapping
 
-	VMOVDQU64 (BX), Z16
-	VMOVDQU64 Z16, (DI)
-	MOVQ      R13, DI
-	JMP       element
+	VMOVDQU64  (BX), Z16
+	VMOVDQU64  Z16, (DI)
+	PREFETCHT0 1024(DI)  // The next copy cannot read this one until it is in the cache.
+	MOVQ       R13, DI
+	JMP        element
 
 overlapping:
 	TESTL DX, DX

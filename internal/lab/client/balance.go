@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -20,6 +21,15 @@ type backend struct {
 // the servers in turn, however slow one is, but skip those that are not ready. A request whose
 // connection fails, or whose server is dropped, goes on to another. Call it before the first request.
 func (c *Client) Balance(ctx context.Context) {
+	files := syscall.Rlimit{Cur: 1 << 20}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // The default stands if it fails.
+	c.balance(ctx, int(min(files.Cur, 1<<20))*7/8)
+}
+
+// balance keeps to so many sockets, so that an overload leaves the process some for its other work.
+// A request then waits for one of its server's. The checks have their own.
+func (c *Client) balance(ctx context.Context, sockets int) {
+	c.http.Transport.(*http.Transport).MaxConnsPerHost = max(1, sockets/len(c.urls))
 	c.backends = make([]backend, len(c.urls))
 	for i := range c.backends {
 		go c.watch(ctx, i, c.backends[i].revive())
@@ -33,11 +43,12 @@ func (b *backend) revive() (drop func()) {
 }
 
 func (c *Client) watch(ctx context.Context, server int, drop func()) {
-	b, silences := &c.backends[server], 0
+	b, silences, checker := &c.backends[server], 0, New(c.urls[server])
+	defer checker.Close()
 	for {
 		next := time.Now().Add(checkEvery)
 		check, cancel := context.WithTimeout(ctx, checkTimeout)
-		reply, err := c.send(check, server, http.MethodGet, "/-/ready", http.Header{}, nil)
+		reply, err := checker.send(check, 0, http.MethodGet, "/-/ready", http.Header{}, nil)
 		if cancel(); ctx.Err() != nil {
 			return
 		}

@@ -196,7 +196,12 @@ func (c *cluster) close() (err error) {
 		err = errors.Join(err, undo())
 	}
 	c.ports.Release()
-	logs, _ := filepath.Glob(c.log("*"))
+	return errors.Join(err, CheckLogs(c.log("*")))
+}
+
+// CheckLogs reports any crash, or disagreement between replicas, in the logs that match a pattern.
+func CheckLogs(pattern string) (err error) {
+	logs, _ := filepath.Glob(pattern)
 	for _, log := range logs {
 		if crash := launch.Crash(log); crash != "" {
 			err = errors.Join(err, fmt.Errorf("%s: %s", log, crash))
@@ -221,6 +226,17 @@ func await(ctx context.Context, check func(context.Context) error) error {
 			return fmt.Errorf("still, after %s: %w", healing, err)
 		}
 	}
+}
+
+// AwaitWhole waits, for as long as a cluster has to heal, until it is whole by the topology in a file.
+func AwaitWhole(ctx context.Context, topologyPath string) error {
+	return await(ctx, func(ctx context.Context) error {
+		t, err := topology.Load(topologyPath)
+		if err != nil {
+			return err
+		}
+		return whole(ctx, t)
+	})
 }
 
 // whole succeeds if every node is ready, and every query node sees each shard

@@ -11,9 +11,8 @@ import (
 // The target is what Fanout aims for. It is stricter than the promises, and does not decide a run's exit code.
 const (
 	weekTarget     = Latency(100 * time.Millisecond)
-	ordinaryTarget = Latency(250 * time.Millisecond) // for day, people and rules
+	ordinaryTarget = Latency(250 * time.Millisecond) // for day, people, rules and writes
 	fleetNewTarget = Latency(500 * time.Millisecond)
-	writeTarget    = Latency(500 * time.Millisecond)
 	newMonthTarget = Latency(10 * time.Second)
 	coldTarget     = Latency(10 * time.Second)
 	lagTarget      = Latency(10 * time.Second)
@@ -73,7 +72,7 @@ func (r *Report) goals() (goals []*Goal) {
 	}
 	if r.Setup.Writes != "none" {
 		g := goal("writes")
-		g.under("p99", r.Writes.Latency.P99, writeTarget)
+		g.under("p99", r.Writes.Latency.P99, ordinaryTarget)
 		g.under("the greatest lag", r.Writes.MaxLag, lagTarget)
 	}
 	return goals

@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// The promise: p99 of dashboard queries and of rules, and the share of each that fails.
+	// The promise: p99 of dashboard queries, of rules and of writes, and the share of each that fails.
 	dashboardLimit = Latency(2 * time.Second)
 	ruleLimit      = Latency(time.Second)
+	writeLimit     = Latency(500 * time.Millisecond)
 	failedPerMille = 1
 
 	// How long a cold cluster may take to hold.
@@ -63,7 +64,7 @@ func (r *Report) Misses() (misses []string) {
 		need(c.Dashboards <= coldDashboards, "dashboards from cold")
 		need(r.Failures[unavailable].Count+r.Failures[timedOut].Count == 0, "no 503")
 	}
-	need(r.Writes.Latency.within(writeTarget), "writes")
+	need(r.Writes.Latency.within(writeLimit), "writes")
 	need(r.Writes.MaxLag <= lagTarget || r.Cold != nil, "senders' lag") // From cold, they begin behind.
 	if c := r.Restart; c != nil {
 		need(max(c.Dashboards, c.Rules) <= restartLimit, "restart")

@@ -31,6 +31,7 @@ type Record struct {
 	Copies       []Copy
 	Writes       []*Write
 	Reads        []*Read
+	Beside       []*Read // see Witness.ReadBeside
 	Wounds       []Wound
 }
 
@@ -103,6 +104,8 @@ type Wound struct {
 	ClockShift int64
 	// ShiftStays says that the shards' clocks are set from those wall clocks. They never go back, so a sample may be that much newer for good.
 	ShiftStays bool
+	// ColdBefore, if set, says that the bucket is down. A read of earlier times may get a 503 that names it.
+	ColdBefore int64
 	// Undoes, if set, is the time whose writes `fanout restore` or `recover` may have given up.
 	Undoes Span
 }

@@ -51,6 +51,13 @@ func (j *judge) checkStatus(r *Read) {
 		if len(w.Lost) > 0 && r.Sent < w.Lifted && r.Done > w.Struck {
 			j.checkLoss(r, w)
 		}
+		if r.Start-r.Reach < w.ColdBefore && unavailable && strings.Contains(r.text(), "the bucket") {
+			j.Seen[seenNoBucket]++
+			return
+		}
+		if r.Start-r.Reach < w.ColdBefore && r.Status == 0 && min(r.Done, w.Lifted)-max(r.Sent, w.Began) > timeout.Milliseconds()-second {
+			return // A bucket that hangs is given as long as the witness gives a read.
+		}
 		alone = alone || w.Stalls
 		mayFail = mayFail || w.Dark || len(w.Lost) > 0 || w.Stalls && (r.Strong || min(r.End, r.Done) > w.Began+vouchesFor)
 		mayFail = mayFail || w.Stalls && j.unsealedForLong(r, w.Began)

@@ -55,6 +55,7 @@ const (
 	seenJustTimely = "timely samples asked for just as they became due, in a calm"
 	seenJustLate   = "late samples asked for just as they became due, in a calm"
 	seenLost       = "refusals for a lost shard"
+	seenNoBucket   = "refusals for the bucket"
 	seenAlone      = "answers from a last replica"
 	seenRestored   = "samples restored from a backup"
 	seenMinority   = "answers that a minority owed"
@@ -148,7 +149,7 @@ func Judge(r *Record) *Verdict {
 	}
 	j.checkSeals()
 	j.checkPauses()
-	for _, read := range r.Reads {
+	for _, read := range slices.Concat(r.Reads, r.Beside) {
 		j.checkStatus(read)
 	}
 	j.checkExercise()
@@ -177,6 +178,9 @@ func (j *judge) checkExercise() {
 	for _, w := range j.Wounds {
 		if w.MinoritySince != 0 {
 			least[seenMinority], least[seenMissed] = 10, 10
+		}
+		if w.ColdBefore != 0 {
+			least[seenNoBucket] = 3
 		}
 		if len(w.Lost) > 0 {
 			least[seenLost] = 10

@@ -24,6 +24,7 @@ const (
 // Config describes the traffic.
 type Config struct {
 	URLs       map[string]string // of the query nodes, by name
+	Tenant     string            // that it names, if the cluster has tenants
 	LateWindow time.Duration     // the stores'
 	Seed       uint64
 	Series     int     // in the crowd, each with two samples a second
@@ -55,7 +56,7 @@ type Witness struct {
 func Start(ctx context.Context, config Config) (*Witness, error) {
 	w := &Witness{config: config, nodes: slices.Sorted(maps.Keys(config.URLs)), clients: map[string]*client.Client{}, hasty: map[string]*client.Client{}}
 	for name, url := range config.URLs {
-		w.clients[name], w.hasty[name] = client.New(url), client.New(url)
+		w.clients[name], w.hasty[name] = client.New(url).As(config.Tenant), client.New(url).As(config.Tenant)
 	}
 	w.record = Record{Began: Now(), LateWindow: config.LateWindow.Milliseconds(), Strict: config.Strict, Jobs: config.Jobs}
 	w.seal.Store(w.record.Began - w.record.LateWindow)
@@ -131,6 +132,18 @@ func (w *Witness) read(node string, q Question, last bool) *Read {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.record.Reads = append(w.record.Reads, r)
+	return r
+}
+
+// ReadBeside asks about a tenant's series that are not the witness's own. Judge goes only by the reply's status.
+func (w *Witness) ReadBeside(node, tenant string, q Question) *Read {
+	r := &Read{Question: q}
+	r.Exchange = exchange(node, timeout, func(ctx context.Context) (*client.Reply, error) {
+		return w.clients[node].As(tenant).Query(ctx, q.Query)
+	})
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.record.Beside = append(w.record.Beside, r)
 	return r
 }
 

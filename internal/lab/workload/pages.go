@@ -10,7 +10,7 @@ import (
 )
 
 // The pages that people open. The weights of their options are the percentages that
-// a survey of public dashboards found, which docs/workload.md gives.
+// a survey of public dashboards found, which docs/internals/workload.md gives.
 
 var (
 	// linePanels draw a line for each series.

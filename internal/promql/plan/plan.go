@@ -3,7 +3,7 @@
 // An operator goes to the shards only if every series that it must see together
 // is on one shard; an aggregation above it then merges partial states, and
 // anything else gathers rows. What the planner does not know is never pushed
-// down. docs/pushdown.md gives the rules and why each is safe.
+// down. docs/internals/pushdown.md gives the rules and why each is safe.
 //
 // A plan depends on the query alone, never on the data or the cluster, and this
 // package does no I/O.

@@ -36,7 +36,7 @@ func TestPlans(t *testing.T) {
 
 func TestEveryFunctionIsClassified(t *testing.T) {
 	require.Equal(t, slices.Sorted(maps.Keys(parser.Functions)), slices.Sorted(maps.Keys(classes)),
-		"decide which series a new function must see together, and list it in functions.go and docs/pushdown.md")
+		"decide which series a new function must see together, and list it in functions.go and docs/internals/pushdown.md")
 }
 
 func TestEveryAggregatorIsKnown(t *testing.T) {

@@ -7,6 +7,7 @@
 //	request.go   what is known of the query that work is for
 //	admit.go     a fragment's way through the queue
 //	start.go     reads begin only as fast as this node has cores for them
+//	porch.go     a flood joins a lane without the lock
 //	sites.go     fragments for few stores wait apart from those for others
 //	window.go    how much of a class may be on the stores at once, by their delay
 //	review.go    what is done every few milliseconds while work waits
@@ -27,6 +28,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/fanoutdb/fanout/internal/base/load"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
@@ -96,6 +98,7 @@ type lane struct {
 	overload overload
 
 	concession concession
+	porch      *porch
 
 	lateAt        time.Time // see isLate
 	waitingBeside int       // at the other late sites
@@ -127,6 +130,7 @@ type group struct {
 	err       error // once it is refused
 	delay     time.Duration
 	rank      time.Time
+	behind    *group // the one before it on a porch
 }
 
 // takesMore reports whether another fragment may join g. One that comes just after g has left follows
@@ -164,20 +168,20 @@ func New(memory int64, crowd func() int, registerer prometheus.Registerer) *Queu
 }
 
 func (l *lane) init(class scatter.Class) {
-	l.class, l.short, l.joinable = class, shortBounds[class], map[any]*group{}
+	l.class, l.short, l.joinable, l.porch = class, shortBounds[class], map[any]*group{}, new(porch)
 	l.clients = turns{(*Request).client, map[party]time.Time{}}
 	l.tenants = turns{(*Request).tenant, map[party]time.Time{}}
 	switch class {
 	case memoryLane:
 		l.name = "memory"
 	case startLane:
-		l.name, l.size = "start", float64(startsPerCore*runtime.GOMAXPROCS(0))
+		l.name, l.size = "start", float64(startsPerCore*load.Cores())
 	case quickStartLane:
-		l.name, l.size = "quick-start", float64(startsPerCore*runtime.GOMAXPROCS(0))
+		l.name, l.size = "quick-start", float64(startsPerCore*load.Cores())
 	case replyLane:
-		l.name, l.size = "reply", float64(runtime.GOMAXPROCS(0)/2)
+		l.name, l.size = "reply", float64(load.Cores()/2)
 	case rowsLane:
-		l.name, l.size = "rows", float64(runtime.GOMAXPROCS(0)/2)
+		l.name, l.size = "rows", float64(load.Cores()/2)
 	default:
 		l.name, l.window, l.size = class.String(), windows[class], windows[class].least
 	}
@@ -229,7 +233,7 @@ func (q *Queue) Admit(ctx context.Context, r *Request, site Site, class scatter.
 	if class == scatter.Heaviest && r.Refused.Load() && !r.Begun.Load() { // Its owner would read those rows again for the next query.
 		return scatter.Ticket{}, nil, l.errNoRoom(r)
 	}
-	g, err := q.await(ctx, l, r, 1, rows, r)
+	g, err := q.await(ctx, l, r, rows, r)
 	if err != nil {
 		return scatter.Ticket{}, nil, err
 	}
@@ -320,17 +324,42 @@ func (q *Queue) CoreWaiters() int {
 	return len(q.lanes[replyLane].waiting) + len(q.lanes[rowsLane].waiting)
 }
 
+// hold is await for work on this node, which joins no other's group.
 func (q *Queue) hold(ctx context.Context, l *lane, r *Request, weight int64) (done func(), _ error) {
-	g, err := q.await(ctx, l, r, weight)
-	if err != nil {
-		return nil, err
+	g := &group{members: []*Request{r}, fragments: 1, weight: weight, entered: time.Now(), decided: make(chan struct{})}
+	if open := l.porch.open.Load(); !open || !l.porch.add(g) {
+		q.mu.Lock()
+		q.noteProgress()
+		if l.letIn(); !open {
+			l.enter(g, false)
+		}
+		q.moveOn(l)
+		q.mu.Unlock()
 	}
-	return func() { q.leave(l, g, r, 0) }, nil
+	select {
+	case <-g.decided:
+		if g.err != nil {
+			return nil, g.err
+		}
+		return func() { q.leave(l, g, r, 0) }, nil
+	case <-ctx.Done():
+		q.leave(l, g, r, 0)
+		return nil, ctx.Err()
+	}
+}
+
+// moveOn follows an arrival in a lane. The caller holds mu.
+func (q *Queue) moveOn(l *lane) {
+	l.release()
+	if len(l.waiting)+len(l.unwanted) > 0 && !q.reviewing {
+		q.reviewing = true
+		time.AfterFunc(reviewEvery, q.review)
+	}
 }
 
 // await adds r to a group that has one of the keys, or to a new one, and waits until that is decided.
 // Unless it fails, the caller must leave the group.
-func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, keys ...any) (_ *group, err error) {
+func (q *Queue) await(ctx context.Context, l *lane, r *Request, keys ...any) (_ *group, err error) {
 	q.mu.Lock()
 	q.noteProgress()
 	var g *group
@@ -340,7 +369,7 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 		}
 	}
 	if g == nil {
-		g = &group{weight: weight, entered: time.Now(), decided: make(chan struct{})}
+		g = &group{weight: 1, entered: time.Now(), decided: make(chan struct{})}
 		l.enter(g, r.Unwanted())
 	}
 	g.members = append(g.members, r)
@@ -351,11 +380,7 @@ func (q *Queue) await(ctx context.Context, l *lane, r *Request, weight int64, ke
 			l.joinable[key], g.keys = g, append(g.keys, key)
 		}
 	}
-	l.release()
-	if len(l.waiting)+len(l.unwanted) > 0 && !q.reviewing {
-		q.reviewing = true
-		time.AfterFunc(reviewEvery, q.review)
-	}
+	q.moveOn(l)
 	q.mu.Unlock()
 	select {
 	case <-g.decided:
@@ -426,6 +451,7 @@ func (g *group) decide(err error) {
 func (q *Queue) leave(l *lane, g *group, r *Request, delay time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	l.letIn()
 	i := slices.Index(g.members, r)
 	g.members = slices.Delete(g.members, i, i+1)
 	g.delay = max(g.delay, delay)

@@ -2,8 +2,9 @@ package admit
 
 import (
 	"context"
-	"runtime"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/base/load"
 )
 
 // A node that has not run for shortestPause has been paused. It then finds requests that have waited long, and a
@@ -57,7 +58,7 @@ func (q *Queue) wasPaused(now time.Time) bool {
 		return false
 	}
 	used := q.processorTime() - q.usedWhenAwake
-	return gap-used >= shortestPause && 5*used < gap*time.Duration(runtime.GOMAXPROCS(0))
+	return gap-used >= shortestPause && 5*used < gap*time.Duration(load.Cores())
 }
 
 func (q *Queue) isWaking(now time.Time) bool {

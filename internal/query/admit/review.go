@@ -41,9 +41,13 @@ func (q *Queue) reviewSite(lanes []lane, urgentWorkQueues bool, now time.Time) {
 	for i := range lanes {
 		l := &lanes[i]
 		l.yielding = urgentWorkQueues && l.isNewWork()
+		l.porch.open.Store(false) // before it is emptied, so that none stays there after the last review
+		l.letIn()
+		crowded := !l.isForStores() && len(l.waiting) >= crowdedFrom
+		l.porch.open.Store(crowded)
 		l.sortOut(now)
 		l.turnAway(now)
-		q.reviewing = q.reviewing || len(l.waiting)+len(l.unwanted) > 0
+		q.reviewing = q.reviewing || crowded || len(l.waiting)+len(l.unwanted) > 0
 		if len(l.waiting) > 0 {
 			q.reviewLane(l, lanes, now)
 		} else {

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"context"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -103,5 +104,31 @@ func TestNewRangeQueriesAreRefusedACoreBeforeStandingPanels(t *testing.T) {
 		n.reads.Wait()
 		require.Greater(t, refused[false].Load(), int64(1500))
 		require.Zero(t, refused[true].Load())
+	})
+}
+
+func TestAFloodJoinsALaneAndLeavesItWithoutTheLock(t *testing.T) {
+	onNode(t, func(t *testing.T, n *node) {
+		l := &n.lanes[startLane]
+		begun := startPile(t, n, 10*crowdedFrom)
+		time.Sleep(reviewEvery + ms)
+
+		n.Queue.mu.Lock()
+		left, leave := context.WithCancel(t.Context())
+		n.reads.Go(func() { require.ErrorIs(t, n.AwaitStart(left, Start{Client: "b"}), context.Canceled) })
+		n.reads.Go(func() { require.NoError(t, n.AwaitStart(t.Context(), Start{Client: "b"})) })
+		time.Sleep(ms)
+		refused := l.waiting[0]
+		l.waiting = l.waiting[1:]
+		refused.decide(errDropped)
+		time.Sleep(ms) // which would never end if any of them waited for the lock
+		n.Queue.mu.Unlock()
+
+		leave()
+		n.reads.Wait()
+		require.EqualValues(t, 10*crowdedFrom-1, begun.Load())
+		time.Sleep(2 * reviewEvery)
+		require.False(t, l.porch.open.Load())
+		require.Nil(t, l.porch.last.Load())
 	})
 }

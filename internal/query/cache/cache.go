@@ -125,6 +125,7 @@ type Cache struct {
 	crowd     atomic.Int64                    // see Crowd
 	warmth    atomic.Int64                    // see warm
 	loading   atomic.Pointer[context.Context] // ends once the entries on disk are loaded, or no longer worth a wait
+	wishes    chan wish                       // for files, while those are loaded
 	purged    atomic.Int64                    // no file is from before the deletion with this stamp
 	toPurge   atomic.Int64                    // see Purge
 	asked     *lru.Cache[string, sighting]    // the latest look-ups
@@ -157,6 +158,7 @@ func entryKeyOf(text string, g steps.Grid) entryKey {
 // New returns a cache that holds up to limit bytes, and gives up a computation after timeout.
 func New(limit int64, timeout time.Duration, registerer prometheus.Registerer) *Cache {
 	c := &Cache{limit: limit, timeout: timeout, entries: map[entryKey]*entry{}, alignedOf: map[string][]entryKey{}, flights: map[entryKey][]*flight{}, changed: map[entryKey]bool{}}
+	c.wishes = make(chan wish)
 	c.asked = lru.New[string, sighting](askedBytes)
 	metrics := promauto.With(registerer)
 	c.steps = metrics.NewCounterVec(prometheus.CounterOpts{
@@ -179,9 +181,10 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 	key.Text = r.own(key.Text)
 	var handed *entry // by the last flight that this call waited for
 	joined := 0       // steps that others' flights have computed meanwhile
-	for failures := 0; ; {
+	for failures, waited := 0, false; ; {
 		n := c.find(r, key, g)
-		if n.old == nil && n.isPanel() && !r.Rule && c.awaitFiles(ctx) {
+		if n.old == nil && n.isPanel() && !r.Rule && !waited && c.awaitFiles(ctx, key.Text) {
+			waited = true
 			continue
 		}
 		n.old, n.reader = cmp.Or(handed, n.old), r.judging()

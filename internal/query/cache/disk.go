@@ -30,7 +30,7 @@ const (
 	// A file is written again once a quarter of its entry's steps, or after resaveAfter
 	// any of them, have been computed anew.
 	resaveShare, resaveAfter = 4, 10 * time.Minute
-	// For so long after all shards have been heard, a panel that is missing waits for the files, which are far cheaper than the stores.
+	// For so long after all shards have been heard, a panel that is missing waits for its files, which are far cheaper than the stores.
 	loadPatience = 4 * time.Second
 	// For so long, a file that is ahead of what has been heard of a shard waits for a replica that does not lag.
 	laggardPatience = 2 * time.Second
@@ -101,44 +101,84 @@ func (c *Cache) beginLoading() (heard, loaded func()) {
 	return func() { time.AfterFunc(loadPatience, loaded) }, loaded
 }
 
-// awaitFiles reports whether it had to wait for the entries on disk.
-func (c *Cache) awaitFiles(ctx context.Context) bool {
+// A wish asks for the files of one expression to be loaded next.
+type wish struct {
+	digest  string
+	granted chan struct{}
+}
+
+// digestOf returns the part of a file's name that stands for its expression.
+func digestOf(text string) string { return fmt.Sprintf("%016x", xxhash.Sum64String(text)) }
+
+// awaitFiles reports whether it had to wait for an expression's entries on disk.
+func (c *Cache) awaitFiles(ctx context.Context, text string) bool {
 	loading := c.loading.Load()
 	if loading == nil || (*loading).Err() != nil {
 		return false
 	}
-	select {
-	case <-(*loading).Done():
-		return true
-	case <-ctx.Done():
-		return false
+	w := wish{digestOf(text), make(chan struct{})}
+	for wishes := c.wishes; ; wishes = nil {
+		select {
+		case wishes <- w:
+		case <-w.granted:
+			return true
+		case <-(*loading).Done():
+			return true
+		case <-ctx.Done():
+			return false
+		}
 	}
 }
 
 // ownName matches the names that write gives. The folder may also have other people's files.
-var ownName = regexp.MustCompile(`^[0-9a-f]{16}-[0-9a-f]{16}-\d+--?\d+$`)
+var ownName = regexp.MustCompile(`^[0-9a-f]{16}-([0-9a-f]{16})-\d+--?\d+$`)
 
-// load reads the cache's files by name, which puts the costliest first. It deletes, and counts, those that it cannot use.
+// load reads the files that queries are waiting for, and the others by name, which puts the costliest first.
+// It deletes, and counts, those that it cannot use.
 func (f *folder) load(ctx context.Context) (dropped int) {
 	found, _ := os.ReadDir(f.dir) // a folder that cannot be listed is as good as empty
-	deadline := time.Now().Add(laggardPatience)
+	var own []os.DirEntry
+	places := map[string][]int{} // in own, by digest
 	for _, item := range found {
-		if !item.Type().IsRegular() || !ownName.MatchString(item.Name()) {
-			continue
+		if parts := ownName.FindStringSubmatch(item.Name()); parts != nil && item.Type().IsRegular() {
+			places[parts[1]], own = append(places[parts[1]], len(own)), append(own, item)
 		}
-		key, t, ends, err := f.read(item)
-		confirmed := err == nil && f.confirm(ctx, t, ends, deadline)
-		if ctx.Err() != nil {
-			break // The node is stopping, and hears no more of the shards.
+	}
+	deadline := time.Now().Add(laggardPatience)
+	take := func(i int) {
+		if own[i] != nil && !f.loadFile(ctx, own[i], deadline) {
+			dropped++
 		}
-		if confirmed && f.adopt(key, t) {
-			f.files[key] = fileOf(item.Name(), t)
-			continue
+		own[i] = nil
+	}
+	for next := 0; next < len(own) && ctx.Err() == nil; {
+		select {
+		case w := <-f.wishes:
+			for _, i := range places[w.digest] {
+				take(i)
+			}
+			close(w.granted)
+		default:
+			take(next)
+			next++
 		}
-		_ = os.Remove(filepath.Join(f.dir, item.Name()))
-		dropped++
 	}
 	return dropped
+}
+
+// loadFile reports whether the file stays.
+func (f *folder) loadFile(ctx context.Context, item os.DirEntry, deadline time.Time) bool {
+	key, t, ends, err := f.read(item)
+	confirmed := err == nil && f.confirm(ctx, t, ends, deadline)
+	if ctx.Err() != nil {
+		return true // The node is stopping, and hears no more of the shards.
+	}
+	if confirmed && f.adopt(key, t) {
+		f.files[key] = fileOf(item.Name(), t)
+		return true
+	}
+	_ = os.Remove(filepath.Join(f.dir, item.Name()))
+	return false
 }
 
 // confirm reports whether the shards' logs reach the ends that a file has, and if so puts its entry into their generation.
@@ -276,7 +316,7 @@ func (f *folder) write(key entryKey, t *entry) error {
 	e.B = append(e.B, t.basis.retention...)
 	content := binary.LittleEndian.AppendUint64(e.B, xxhash.Sum64(e.B))
 
-	name := fmt.Sprintf("%016x-%016x-%d-%d", math.MaxInt64-t.cost.Nanoseconds(), xxhash.Sum64String(key.text), key.step, key.phase)
+	name := fmt.Sprintf("%016x-%s-%d-%d", math.MaxInt64-t.cost.Nanoseconds(), digestOf(key.text), key.step, key.phase)
 	f.forget(key)
 	f.files[key] = fileOf(name, t)
 	err := cmp.Or(os.MkdirAll(f.dir, 0o750), os.WriteFile(filepath.Join(f.dir, name), content, 0o640))

@@ -76,6 +76,39 @@ func TestAMissingPanelWaitsForTheFilesButNotForLong(t *testing.T) {
 	}
 }
 
+func TestAPanelWaitsOnlyForItsOwnFiles(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		const others, eachFile = 30, 100 * time.Millisecond
+		w, dir := newWorld(), t.TempDir()
+		f := w.restart(dir, "ours")
+		ask := func(text string) (reused int) {
+			_, reused, err := w.Reuse(t.Context(), w.reader(), plan.Key{Text: text}, week, w.compute)
+			require.NoError(t, err)
+			return reused
+		}
+		ask("cheapest")
+		w.latency = time.Second
+		for i := range others {
+			ask(fmt.Sprint(i))
+		}
+		require.NoError(t, f.save(t.Context()))
+
+		w.Cache, w.latency = New(w.limit, time.Hour, nil), 0
+		f = &folder{w.Cache, dir, Origin{Cluster: "ours"}, func() *feed.View { time.Sleep(eachFile); return w.view() }, map[entryKey]file{}}
+		_, loaded := w.beginLoading()
+		go func() { f.load(t.Context()); loaded() }()
+		for text, want := range map[string]int{"cheapest": week.Len, "never saved": 0} {
+			began := time.Now()
+			require.Equal(t, want, ask(text))
+			require.LessOrEqual(t, time.Since(began), 2*eachFile)
+		}
+		time.Sleep((others + 1) * eachFile)
+		for i := range others {
+			require.Equal(t, week.Len, ask(fmt.Sprint(i)))
+		}
+	})
+}
+
 func TestTheFilesOfALaterEvaluatorAreDeleted(t *testing.T) {
 	w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
 	f := w.restart(dir, "ours")

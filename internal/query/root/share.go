@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/steps"
+	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/operator"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/query/cache"
@@ -29,14 +30,21 @@ var errUnshared = errors.New("the rows cannot be shared")
 
 // fromShared returns n's value from subtotals or shared rows, or nil. Subtotals are far less for each query to go through, but
 // each grouping has its own, which are refreshed apart. So they come first only where a fragment asks few stores.
+// The fragment of a job's window shares no rows at all: they spare its stores some work, but a crowd waits longer with them (journal 1020).
 func (r *root) fromShared(ctx context.Context, n *plan.Node, g steps.Grid, pushes bool) (*steps.Table, error) {
 	const fewShards = 12
 	if !pushes {
 		return r.fromSubtotals(ctx, n, g)
 	}
 	first, second := r.fromSharedRows, r.fromSubtotals
-	if r.shares(n) && g.Aligned() && r.stores.askedBy(r.plan, n, g) <= fewShards {
-		first, second = second, first
+	if r.shares(n) && g.Aligned() {
+		switch asked := r.stores.askedBy(r.plan, n, g); {
+		case asked > fewShards:
+		case scatter.IsNarrow(asked, r.stores.Shards()):
+			return r.fromSubtotals(ctx, n, g)
+		default:
+			first, second = second, first
+		}
 	}
 	if t, err := first(ctx, n, g); t != nil || err != nil {
 		return t, err

@@ -167,6 +167,17 @@ func TestOnlyAFewRowsOfFloatsAreShared(t *testing.T) {
 	})
 }
 
+func TestTheFragmentOfAWindowSharesNoRows(t *testing.T) {
+	for shards, want := range map[int][]string{12: nil, 24: {`avg(load{host!="29",job="small"})`}} {
+		bubble.Test(t, func(t *testing.T) {
+			c := querytest.New(t, shards, 0)
+			c.Sharer = root.NewSharer(3, 1<<30, nil)
+			c.Load([]promql.Sample{{Metric: labels.FromStrings("__name__", "load", "job", "small", "host", "a"), F: 1}})
+			require.Equal(t, want, sentFor(t, c, `avg(load{job="small",host!="%d"})`), shards)
+		})
+	}
+}
+
 func TestAnOperatorOverManySharedRowsWaitsForACore(t *testing.T) {
 	c := threeJobs(t)
 	c.Sharer = root.NewSharer(0, 1<<30, nil)

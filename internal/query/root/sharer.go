@@ -27,7 +27,6 @@ const (
 	// A row's labels cost as much to fetch as rowPoints of its points.
 	rowPoints = 100
 	// Each query goes through all of the shared rows. Beyond rowsPerShard, that costs more than a fragment does the cluster.
-	// A narrow fragment is worth as many as any, since a crowd would soon fill its few stores.
 	rowsPerShard, mostRows = 128, 8192
 	// A shard declines before it selects anything, if its index has over mostCandidates series to go through.
 	mostCandidates = 8192

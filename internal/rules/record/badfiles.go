@@ -56,11 +56,13 @@ func (k *disk) holdForBadFiles(held map[string]bool, all moves, offers []Offer, 
 			if m.Tenant != bad.Tenant || m.Path == bad.Path {
 				continue
 			}
-			// The words cannot tell if there are none, or if a name is still among them. Then the file's age does.
+			// The words cannot tell if there are none, or if a name is still among them. Then the file's age does, unless a text of it is in force and it has no words.
 			hasWords, cameWithIt := len(bad.Words) > 0, h.RefusedAt >= m.since
-			movesIn := func(r *Rule) bool { return m.gain[r.Name] < 0 && (bad.mentions(r) || !hasWords && cameWithIt) }
+			movesIn := func(r *Rule) bool {
+				return m.gain[r.Name] < 0 && (bad.mentions(r) || !hasWords && (cameWithIt || inForce != nil && !bad.LacksRoom))
+			}
 			movesOut := func(r *Rule) bool {
-				return m.gain[r.Name] > 0 && has[Place{Identity: r.Identity}] != nil && (hasWords && !bad.mentions(r) || cameWithIt)
+				return m.gain[r.Name] > 0 && has[Place{Identity: r.Identity}] != nil && (!bad.LacksRoom && !bad.mentions(r) || cameWithIt)
 			}
 			if (!m.holding.Gone || inForce != nil) && slices.ContainsFunc(m.before, movesIn) || slices.ContainsFunc(m.after, movesOut) {
 				held[m.Path] = true

@@ -103,6 +103,9 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		if h.gone || !h.now.bad() && (!h.follows || h.good != m.inForce[path]) {
 			behindSince = min(behindSince, cmp.Or(h.waitsSince, h.since))
 		}
+		if h.now.bad() {
+			behindSince = min(behindSince, h.badSince)
+		}
 	}
 	keepsPath := func(path string) bool {
 		return m.anyOther(node, path, func(other string, h *had) bool { return !h.gone && live(other) })
@@ -134,7 +137,7 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		for other := range maps.Clone(moves) {
 			isGained := func(rule string) bool { return t.count(rule) > 0 && gain(other, rule) > 0 }
 			if m.came[path] >= behindSince && (own[path] == nil || disk[path] == "" && !own[path].follows) && slices.ContainsFunc(ruleNames, isGained) {
-				own[path], moves[path], held[path] = &had{good: t, now: t, follows: true}, "", true
+				own[path], moves[path], held[path] = &had{good: t, now: t, follows: true, gone: true, since: behindSince}, "", true
 			}
 		}
 	}
@@ -142,8 +145,8 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		for other, t := range disk {
 			cameWithIt := own[other].badSince >= cmp.Or(own[path].waitsSince, now)
 			for _, rule := range ruleNames {
-				movesIn := gain(path, rule) < 0 && (t.count(rule) > 0 || t == "!?" && cameWithIt) && (disk[path] != "" || own[other].follows)
-				movesOut := gain(path, rule) > 0 && before[other].count(rule) > 0 && (t != "!?" && t.count(rule) == 0 || cameWithIt)
+				movesIn := gain(path, rule) < 0 && (t.count(rule) > 0 || t == "!?" && (cameWithIt || own[other].follows)) && (disk[path] != "" || own[other].follows)
+				movesOut := gain(path, rule) > 0 && before[other].count(rule) > 0 && (t.count(rule) == 0 || cameWithIt)
 				if t.bad() && other != path && (movesIn || movesOut) {
 					held[path] = true
 				}
@@ -165,7 +168,7 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 		case !onDisk && !h.follows:
 			delete(own, path)
 		case !onDisk && !h.gone:
-			h.gone, h.since = true, now
+			h.gone, h.since = true, cmp.Or(h.waitsSince, now)
 		}
 		if h.follows && (h.gone && keepsPath(path) || !h.gone && !h.now.bad() && h.now != m.inForce[path]) {
 			givenUp = append(givenUp, m.inForce[path])
@@ -187,8 +190,9 @@ func (m *model) try(now int64, node string, disk, read map[string]text, live fun
 	for path, h := range own {
 		renamedTo := func(w *had) bool {
 			explained := has(func(o *had) bool { return o.gone && o.now == w.now })
-			elsewhere := has(func(o *had) bool { return o.follows && !o.gone && o.now == h.now })
-			return !w.follows && (w.now == h.now || !explained && !elsewhere && (w.since >= h.since || w.now.bad() && w.badSince >= h.since))
+			elsewhere := has(func(o *had) bool { return o.follows && !o.gone && o.now == h.now }) && h.good == m.inForce[path]
+			tookItIn := has(func(o *had) bool { return o.gone && o.now == w.now && o.now.bad() && o.badSince >= h.since })
+			return !w.follows && (w.now == h.now || !elsewhere && (tookItIn || !explained && (w.since >= h.since || w.now.bad() && w.badSince >= h.since)))
 		}
 		var merged bool
 		for other, w := range own {

@@ -102,7 +102,7 @@ func (k *disk) rivals(all moves, had map[string]*Holding) (rivals []*Holding) {
 		f := k.Files[ids[0]]
 		isGained := func(r *Rule) bool { return gained[content{f.Tenant, r.Name, r.Identity}] }
 		if had[path] == nil && k.Files[k.before[path].GetFile()] == nil && k.mayHaveMissed(f) && k.by.Covers(path) && slices.ContainsFunc(k.rulesOf(f), isGained) {
-			rivals = append(rivals, &Holding{Path: []byte(path), File: ids[0], Hash: f.Hash, Epoch: k.Epoch, Gone: true})
+			rivals = append(rivals, &Holding{Path: []byte(path), File: ids[0], Hash: f.Hash, Epoch: k.behindSince, Gone: true})
 		}
 	}
 	return rivals

@@ -28,7 +28,7 @@ import (
 //  6. A text waits if it loses a rule that may have moved into one of the node's bad files, or gains one that may have left one.
 //     That goes by the bad file's words, and where those cannot tell, by whether it has changed since the text began to wait.
 //     A removal counts as an empty text, but leaves a bad path that has no file to rule 4.
-//  7. A node that is out of step may have missed a release. So a file that has come since, and that it lacks, counts as one that it
+//  7. A node that is out of step, or has a bad file, may have missed a release. So a file that has come since, and that it lacks, counts as one that it
 //     has given up, if one of its texts gains a rule of that. Nor does it begin to run a text side by side with such a file.
 //  8. If some texts gain a rule's name and others lose it, all of those come into force together, or wait together.
 
@@ -38,6 +38,7 @@ type Offer struct {
 	Stored       bool
 	Refused      uint64   // a hash of what it has now, if the node refuses that
 	Words        []uint32 // the hashes of the words in that, in order
+	LacksRoom    bool     // it is refused only for that, and so must not hold back a later text that makes some
 
 	// These are of its last good text. Hash is 0 if the node has read none since it started.
 	Hash   uint64
@@ -202,6 +203,9 @@ func (d *draft) disk() *disk {
 	}
 	for _, h := range d.last.Proposals[d.by.Name].GetHoldings() {
 		k.before[string(h.Path)] = h
+		if h.Refused != 0 {
+			k.behindSince = min(k.behindSince, h.RefusedAt)
+		}
 	}
 	for node, p := range d.Proposals {
 		for _, h := range p.Holdings {
@@ -309,7 +313,7 @@ func (k *disk) gone(had map[string]*Holding, hasBadPath bool) (gone []*Holding) 
 		case old.GetGone() && k.Files[old.File] != nil:
 			gone = append(gone, proto.CloneOf(old))
 		case k.Files[old.GetFile()] != nil:
-			gone = append(gone, &Holding{Path: old.Path, File: old.File, Hash: old.Hash, Refused: old.Refused, Epoch: k.Epoch, Gone: true})
+			gone = append(gone, &Holding{Path: old.Path, File: old.File, Hash: old.Hash, Refused: old.Refused, RefusedAt: old.RefusedAt, Epoch: cmp.Or(old.WaitsSince, k.Epoch), Gone: true})
 		case len(k.before) == 0 && hasBadPath && k.by.Covers(path):
 			gone = append(gone, &Holding{Path: []byte(path), File: ids[0], Hash: k.Files[ids[0]].Hash, Epoch: k.Epoch, Gone: true})
 		}
@@ -322,8 +326,9 @@ func (k *disk) gone(had map[string]*Holding, hasBadPath bool) (gone []*Holding) 
 func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Holding {
 	text := func(h *Holding) uint64 { return cmp.Or(h.Refused, h.Hash) }
 	went, waits, placed, unexplained := map[uint64]bool{}, map[uint64]bool{}, map[uint64]bool{}, map[string]uint64{}
+	refusedAt := map[uint64]uint64{} // A bad text may have taken in rules before it was renamed.
 	for _, h := range gone {
-		went[text(h)] = true
+		went[text(h)], refusedAt[text(h)] = true, max(refusedAt[text(h)], h.RefusedAt)
 	}
 	for _, h := range k.holdings {
 		tenant, is := waiting[h]
@@ -331,7 +336,7 @@ func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Hol
 		case !is:
 			placed[text(h)] = true
 		case went[text(h)]:
-			waits[text(h)] = true
+			waits[text(h)], unexplained[tenant] = true, max(unexplained[tenant], refusedAt[text(h)])
 		case k.before[string(h.Path)] == nil:
 			unexplained[tenant] = max(unexplained[tenant], h.Epoch)
 		default:
@@ -339,7 +344,7 @@ func (k *disk) mayBeRenamed(gone []*Holding, waiting map[*Holding]string) []*Hol
 		}
 	}
 	return slices.DeleteFunc(gone, func(h *Holding) bool {
-		return !waits[text(h)] && (placed[text(h)] || unexplained[k.Files[h.File].Tenant] < h.Epoch)
+		return !waits[text(h)] && (placed[text(h)] && h.Hash == k.Files[h.File].Hash || unexplained[k.Files[h.File].Tenant] < h.Epoch)
 	})
 }
 

@@ -185,7 +185,7 @@ func TestARuleRunsOnceThroughTwoBadReleases(t *testing.T) {
 	}
 }
 
-func TestKnownARuleRunsOnceThoughABadReleaseOvertakesAnother(t *testing.T) {
+func TestARuleRunsOnceThoughABadReleaseOvertakesAnother(t *testing.T) {
 	c, nodes := newCluster(), []string{"a", "b"}
 	for _, node := range nodes {
 		c.save(node, files{"p": "g:A1,B1,C1"})
@@ -196,7 +196,7 @@ func TestKnownARuleRunsOnceThoughABadReleaseOvertakesAnother(t *testing.T) {
 		c.evaluated(nodes)
 	}
 	all := c.evaluated(nodes)
-	known.Bug(t, "RR2", func(t known.T) { require.Equal(t, 1, all.count("C"), all) })
+	require.Equal(t, 1, all.count("C"), all)
 }
 
 func TestANameIsAmongTheWordsOfABadFile(t *testing.T) {
@@ -353,4 +353,73 @@ func TestEachRuleRunsOnceWhileRolloutsOvertakeEachOther(t *testing.T) {
 			require.Empty(t, c.Waiting(node), story)
 		}
 	}
+}
+
+// withBadFile spoils one of a release's files, whose words stay unless it becomes unreadable.
+func (r release) withBadFile(random *rand.Rand, unreadable bool) files {
+	all, path := r.files(), r[string("ABC"[random.IntN(3)])].path
+	all[path] = "!"
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		if r[name].path == path {
+			all[path] += text(fmt.Sprint(" ", name, " ", r[name].definition))
+		}
+	}
+	if unreadable && random.IntN(3) == 0 {
+		all[path] = "!?"
+	}
+	return all
+}
+
+// badRollouts returns the story up to the first step at which some rule does not run once, or "". Half of its releases have a bad file.
+func badRollouts(seed uint64, unreadable bool) (story string) {
+	random := rand.New(rand.NewPCG(seed, 0))
+	c, nodes, r := newCluster(), []string{"a", "b", "c"}[:2+random.IntN(2)], release{"A": {}, "B": {}, "C": {}}
+	for i := range 4 {
+		r.next(random)
+		given, to := r.files(), random.Perm(len(nodes))
+		if i > 0 && random.IntN(2) == 0 {
+			given = r.withBadFile(random, unreadable)
+		}
+		if i > 0 {
+			to = to[:1+random.IntN(len(nodes))]
+		}
+		for _, n := range to {
+			c.save(nodes[n], given)
+			story += fmt.Sprintln(nodes[n], "gets", given)
+			if all := c.evaluated(nodes); all.count("A") != 1 || all.count("B") != 1 || all.count("C") != 1 {
+				return story + fmt.Sprint("and then run: ", c.texts(), " ", all)
+			}
+		}
+	}
+	for _, node := range nodes {
+		c.save(node, r.files())
+	}
+	if c.evaluated(nodes); slices.ContainsFunc(nodes, func(node string) bool { return len(c.Waiting(node)) > 0 }) {
+		return story + "and files wait although all nodes have the last release, mended"
+	}
+	return ""
+}
+
+func TestEachRuleRunsOnceWhileBadReleasesOvertakeEachOther(t *testing.T) {
+	seeds := []uint64{908, 915, 1327, 3849, 4473, 5096, 6182, 22136} // which have failed
+	for seed := range uint64(200) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
+		require.Empty(t, badRollouts(seed, false), "seed %d", seed)
+	}
+	for _, seed := range []uint64{744, 3650, 12774, 15352, 16161, 17194, 19054} {
+		require.Empty(t, badRollouts(seed, true), "seed %d, with files that cannot be read", seed)
+	}
+}
+
+// A new file that has never been readable may be junk, so it holds back only what came with it.
+func TestKnownARuleRunsOnceAfterItMovesIntoANewFileThatStaysUnreadable(t *testing.T) {
+	c := newCluster()
+	c.save("a", files{"p": "g:A1", "q": "h:B1"})
+	c.save("a", files{"p": "", "new": "!?"})
+	c.save("a", files{"q": ""})
+	all := c.evaluated([]string{"a"})
+	require.Equal(t, 1, all.count("A"))
+	known.Bug(t, "RR2", func(t known.T) { require.Equal(t, 1, all.count("B"), all) })
 }

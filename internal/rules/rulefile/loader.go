@@ -220,8 +220,8 @@ func (f *Loader) check(path string, old file, others size) file {
 	now.offer = old.offer
 	now.offer.Path, now.offer.Tenant, now.offer.Stored = f.shortened(cmp.Or(from.formerPath, path)), from.tenant, isStored
 	if now.problem != nil {
-		now.offer.Refused, now.offer.Words = hash, nil
-		if !isStored && !errors.Is(now.problem, errNoRoom) { // One that lacks room must not hold back the text that makes some.
+		now.offer.Refused, now.offer.Words, now.offer.LacksRoom = hash, nil, errors.Is(now.problem, errNoRoom)
+		if !isStored && !now.offer.LacksRoom {
 			now.offer.Words = record.WordsOf(text)
 		}
 		return now

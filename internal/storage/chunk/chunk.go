@@ -7,7 +7,7 @@
 //
 // A chunk is a sequence of runs, and a run is a grid of slots, one for each scrape. The slot of a
 // time is one division away, and the value in a slot a few population counts.
-// docs/formats.md draws the bytes.
+// FORMAT.md draws the bytes.
 package chunk
 
 import (

@@ -156,12 +156,28 @@ func (r *run) locateDue(w *sweep) {
 // addAllLate makes due times real, and takes the slot before where an edge came before its scrape.
 func (r *run) addAllLate(w *sweep) {
 	edge := r.origin + w.x + w.after*r.interval // ahead of the due time by as much as it is into its slot
+	if r.slack() >= 8 {
+		w.addAllLate(r, edge)
+		return
+	}
 	for i, due := range w.ts {
 		slot := int(w.slots[i])
 		if into := edge - due; into < r.maxLate && into < int64(r.late.at(slot-int(w.after))) {
 			slot, due = slot-1, due-r.interval
 		}
 		w.slots[i], w.ts[i], edge = int64(slot), due+int64(r.late.at(slot)), edge+w.step
+	}
+}
+
+// addAllLate is the run's for one with slack. It has no branch, since a pusher's edges fall on either side at random.
+func (w *sweep) addAllLate(r *run, edge int64) {
+	list, width, mask, ts := r.late.bytes, r.late.width, lowBits[uint8(r.late.width)], w.ts
+	slots, interval, step, after := w.slots[:len(ts)], r.interval, w.step, w.after
+	for i, due := range ts {
+		slot := slots[i]
+		early := (edge - due - int64(bitsAt(list, uint(slot-after)*width)&mask)) >> 63
+		slots[i], ts[i] = slot+early, due-interval&early+int64(bitsAt(list, uint(slot+early)*width)&mask)
+		edge += step
 	}
 }
 
@@ -231,7 +247,7 @@ func (k *Seeker) fetchByDecoding(r *run, slotsPerValue int) bool {
 		return false
 	}
 	k.vs = resize(k.vs, last+1-from)
-	r.readValuesPortable(from, k.vs)
+	r.readValues(from, k.vs)
 	for _, s := range [...]*edges{&k.first, &k.last} {
 		vs, decoded := s.values(), k.vs
 		for i, slot := range s.sweep.slots[:len(vs)] {

@@ -5,30 +5,46 @@ package chunk
 import (
 	"math/bits"
 	"slices"
+
+	"golang.org/x/sys/cpu"
 )
 
-// Each function here does what its portable twin in encode_portable.go does, eight items at once where the processor can.
+// Each function here does what its portable twin in encode_portable.go does, several items at once where the processor can.
 
 func punctual(ts []int64, interval int64) int {
 	if hasAVX512 {
 		return punctualAVX512(ts, interval)
 	}
-	return punctualPortable(ts, interval)
+	n := 0
+	if worthAVX2(len(ts)) {
+		n = passPunctualAVX2(ts, interval)
+	}
+	return n + punctualPortable(ts[n:], interval)
 }
 
 func untilStale(vs []float64) int {
 	if hasAVX512 {
 		return untilStaleAVX512(vs)
 	}
-	return untilStalePortable(vs)
+	n := 0
+	if worthAVX2(len(vs)) {
+		n = passLiveAVX2(vs)
+	}
+	return n + untilStalePortable(vs[n:])
 }
 
 func risingValues(vs []float64) int {
 	if hasAVX512 {
 		return risingValuesAVX512(vs)
 	}
-	return risingValuesPortable(vs)
+	n := 0
+	if worthAVX2(len(vs)) {
+		n = passRisingAVX2(vs)
+	}
+	return n + risingValuesPortable(vs[n:])
 }
+
+func worthAVX2(items int) bool { return items > lanes && cpu.X86.HasAVX2 }
 
 func isSorted(xs []int64) bool {
 	if hasAVX512 {
@@ -87,3 +103,12 @@ func differAVX512(ds *[frameLen]uint64, xs []int64) (all, magnitudes uint64)
 //
 //go:noescape
 func planesAVX512(planes *[8 * frameLen]byte, ds *[frameLen]uint64, count int, bias uint64, width int)
+
+//go:noescape
+func passPunctualAVX2(ts []int64, interval int64) int
+
+//go:noescape
+func passLiveAVX2(vs []float64) int
+
+//go:noescape
+func passRisingAVX2(vs []float64) int

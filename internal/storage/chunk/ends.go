@@ -355,6 +355,10 @@ func (e *Ends) addSamples(i int, ts []int64, vs []float64) {
 	if e.need != NeedLatest && untilStale(vs) < len(vs) {
 		ts, vs = appendLive(ts[:0], vs[:0], ts, vs)
 	}
+	if len(ts) > 0 && (e.need != NeedRising || risingValues(vs) == len(vs)-1) {
+		e.addAlike(i, ts, vs)
+		return
+	}
 	from, to, rose, before := 0, 0, 0, math.Inf(-1) // the samples from number rose up to number to never drop
 	for step, w := range e.windows {
 		for ; to < len(ts) && ts[to] <= w.maxt; to++ {
@@ -369,6 +373,31 @@ func (e *Ends) addSamples(i int, ts []int64, vs []float64) {
 		if from < to {
 			e.Add(i, step, to-from, ts[from], ts[to-1], vs[from], vs[to-1], rose <= from)
 		}
+	}
+}
+
+// addAlike is addSamples for some that have no drop which matters. Mostly they are a window's first piece, or follow all others.
+func (e *Ends) addAlike(i int, ts []int64, vs []float64) {
+	at, vs, from, to := i*len(e.windows), vs[:len(ts)], 0, 0
+	ranks := e.Last.Rank[at:][:len(e.windows)]
+	lastT, lastV := e.Last.T[at:][:len(ranks)], e.Last.V[at:][:len(ranks)]
+	for step, w := range e.windows {
+		for to < len(ts) && ts[to] <= w.maxt {
+			to++
+		}
+		for from < to && ts[from] < w.mint {
+			from++
+		}
+		switch {
+		case from == to:
+			continue
+		case ranks[step] < 0: // as Add would
+			e.First.T[at+step], e.First.V[at+step] = ts[from]-w.maxt, vs[from]
+		case ts[from]-w.maxt <= lastT[step] || !(vs[from] >= lastV[step]):
+			e.Add(i, step, to-from, ts[from], ts[to-1], vs[from], vs[to-1], true)
+			continue
+		}
+		ranks[step], lastT[step], lastV[step] = ranks[step]+int64(to-from), ts[to-1]-w.maxt, vs[to-1]
 	}
 }
 

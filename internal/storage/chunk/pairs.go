@@ -58,8 +58,10 @@ func (p *Pairs) Size() int64 {
 const (
 	// MinPairs is the fewest windows that repay laying a strip.
 	MinPairs = 16
-	// maxStride is the most slots to a step for which a strip beats a Seeker.
-	maxStride = 12
+	// maxStride is the most slots to a step for which a strip beats a Seeker, and maxEvenStride is for a step of whole slots.
+	maxStride, maxEvenStride = 16, 256
+	// sparseStride is the fewest slots to a step for which it is quicker to read only some slots' lateness.
+	sparseStride = 8
 	// beyondSlots is above any slot.
 	beyondSlots = 2 * maxStripSlots
 )
@@ -71,7 +73,7 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 		return false
 	}
 	// The first run's interval is a good guess at the strip's. No Seeker finds the last two samples.
-	if len(s.Chunks) == 0 || choice != LastTwo && g.Step > maxStride*int64(le.Uint32(s.Chunks[0].Data[atInterval:])) {
+	if len(s.Chunks) == 0 || choice != LastTwo && !suitsStrip(g.Step, width, int64(le.Uint32(s.Chunks[0].Data[atInterval:]))) {
 		return false
 	}
 	ts, vs := s.T, s.V
@@ -91,10 +93,8 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 		return false
 	}
 	multiple := g.Step%p.interval == 0
-	if p.Even = multiple && p.spread == 0; !p.Even {
+	if p.Even = multiple && p.spread == 0; !multiple || !p.wantEvenly() {
 		p.locateAll()
-	}
-	if !multiple || !p.wantEvenly() {
 		p.every, p.Last.V = 0, p.want(0, p.Last.Slots, 0)
 		if choice != Newest {
 			p.First.V = p.want(1, p.First.Slots, 0)
@@ -102,6 +102,11 @@ func (p *Pairs) Find(s *Series, g steps.Grid, width int64, choice Choice) bool {
 	}
 	p.pickAll(&p.strip, g.Step)
 	return true
+}
+
+// suitsStrip leaves long steps to a Seeker if their windows overlap much, since each reset would make many of them odd.
+func suitsStrip(step, width, interval int64) bool {
+	return step <= maxStride*interval || step <= maxEvenStride*interval && step%interval == 0 && width <= 4*step
 }
 
 // findOdd sets From, To and Odd, and reports whether few enough windows are odd.
@@ -125,12 +130,17 @@ func (p *Pairs) findOdd() bool {
 			p.Odd, odd = append(p.Odd, Range{from, to}), odd+to-from
 		}
 	}
+	addEdges := func(edges *steps.Grid, mint, after int64) { // Mostly there is none.
+		if from := edges.Before(mint); edges.At(from) < after {
+			add(from, edges.Before(after))
+		}
+	}
 	add(0, p.From)
 	add(p.To, ends.Len)
 	for _, h := range p.holes {
-		add(ends.Before(p.due(h)), ends.Before(p.due(h+behind)+p.spread))
+		addEdges(&ends, p.due(h), p.due(h+behind)+p.spread)
 		if p.choice <= WithDrops {
-			add(starts.Before(p.due(h-1)), starts.Before(p.due(h)+p.spread))
+			addEdges(&starts, p.due(h-1), p.due(h)+p.spread)
 		}
 	}
 	for _, d := range p.drops {
@@ -164,7 +174,15 @@ func (p *Pairs) wantEvenly() bool {
 			p.evenly[i] = int32(min(i*every, beyondSlots))
 		}
 	}
-	p.every = every
+	switch p.every = every; {
+	case p.Even:
+	case every < sparseStride:
+		p.locateAll()
+	default:
+		if p.ageEvenly(&p.Last, n, every); p.choice != Newest {
+			p.ageEvenly(&p.First, n, every)
+		}
+	}
 	// Often each window's first sample is the last of an earlier one.
 	if lag := (last - first) / every; lag*every == last-first && lag <= n {
 		both := p.want(0, p.evenly[:n+lag], first)
@@ -176,12 +194,10 @@ func (p *Pairs) wantEvenly() bool {
 	return true
 }
 
-// place returns the slot that is so many after the last that is due by t, and whether no lateness can change that.
+// place lists and returns the slot that is so many after the last that is due by t, and whether no lateness can change that.
 func (p *Pairs) place(s *Side, t int64, after int) (slot int, sure bool) {
 	slot = int((t-p.origin)/p.interval) + after
-	if p.Even {
-		s.Ages, s.Slots = append(s.Ages[:0], int32(t-p.due(slot))), append(s.Slots[:0], int32(slot))
-	}
+	s.Ages, s.Slots = append(s.Ages[:0], int32(t-p.due(slot))), append(s.Slots[:0], int32(slot))
 	return slot, t-p.due(slot-after) >= p.spread
 }
 

@@ -2,10 +2,11 @@ package chunk
 
 // A picker reads the values in some slots of a strip: those of one side of all windows, or of both.
 type picker struct {
-	sides [2]wanted
-	count int // of sides
-	reach int // bounds the distance from the first to the last of stripLanes wanted slots
-	every int // if it is not 0, the lists of slots are its multiples
+	sides  [2]wanted
+	count  int // of sides
+	reach  int // bounds the distance from the first to the last of stripLanes wanted slots
+	octets int // bounds the octets that any eight wanted slots lie in
+	every  int // if it is not 0, the lists of slots are its multiples
 
 	// These are scratch.
 	offsets []int32
@@ -38,7 +39,13 @@ func (k *picker) want(side int, slots []int32, shift int) []float64 {
 // pickAll gives each wanted slot its value, or anything if it is a hole. They are about a step apart.
 func (k *picker) pickAll(p *strip, step int64) {
 	sides, perSlot := k.sides[:k.count], float64(p.interval)/float64(step)
-	k.reach = int(((stripLanes-1)*step + p.spread + p.interval - 1) / p.interval)
+	apart := func(steps int) int {
+		if k.every > 0 {
+			return steps * k.every
+		}
+		return int((int64(steps)*step + p.spread + p.interval - 1) / p.interval)
+	}
+	k.reach, k.octets = apart(stripLanes-1), (apart(lanes-1)+lanes-1)/lanes+1
 	for i := range p.pieces {
 		c := &p.pieces[i]
 		first, last, n := maxSlots, 0, 0 // of the run's slots that are wanted
@@ -58,7 +65,7 @@ func (k *picker) pickAll(p *strip, step int64) {
 		}
 	}
 	for j := range sides {
-		sides[j].pickLoose(p.loose)
+		sides[j].pickLoose(p.loose, k.every)
 	}
 }
 
@@ -75,10 +82,15 @@ func countBelow(slots []int32, limit, guess int) int {
 }
 
 // pickLoose serves the slots that no run has. A hole gets the value of the next sample.
-func (w *wanted) pickLoose(loose []loosePiece) {
+func (w *wanted) pickLoose(loose []loosePiece, every int) {
 	i, slots, out := w.to, w.slots, w.vs[:len(w.slots)]
-	for _, c := range loose {
-		for shift := w.shift - c.slot; i < len(slots) && int(slots[i])+shift < len(c.vs); i++ {
+	for j := range loose {
+		c := &loose[j]
+		shift := w.shift - c.slot
+		if every == 1 && uint(i+shift) < uint(len(c.vs)) {
+			i += copy(out[i:], c.vs[i+shift:])
+		}
+		for ; i < len(slots) && int(slots[i])+shift < len(c.vs); i++ {
 			out[i] = c.vs[max(int(slots[i])+shift, 0)]
 		}
 	}

@@ -27,7 +27,7 @@ const (
 type strip struct {
 	origin, interval, spread int64
 	n                        int
-	late                     []int32 // only if spread is not 0
+	late                     []int32 // only after readLate
 	pieces                   []piece
 	loose                    []loosePiece
 	holes                    []int // slots with no sample, or with a stale marker; ascending
@@ -69,13 +69,23 @@ func (p *strip) time(slot int) int64 {
 	if p.spread == 0 {
 		return p.due(slot)
 	}
-	return p.due(slot) + int64(p.late[slot])
+	for i := range p.pieces {
+		if c := &p.pieces[i]; c.from <= slot-c.shift && slot-c.shift < c.to {
+			return c.time(slot - c.shift)
+		}
+	}
+	for _, c := range p.loose {
+		if c.slot <= slot && slot < c.end() {
+			return c.ts[slot-c.slot]
+		}
+	}
+	return p.due(slot)
 }
 
 // slotAt returns the last slot whose time is at most t, or 0.
 func (p *strip) slotAt(t int64) int {
 	slot := int(min(max(t-p.origin, 0)/p.interval, int64(p.n)))
-	if slot > 0 && p.time(slot) > t {
+	if slot > 0 && t-p.due(slot) < p.spread && p.time(slot) > t {
 		slot--
 	}
 	return slot
@@ -218,47 +228,5 @@ func (p *strip) skip(from, to int) {
 func (p *strip) addHole(slot int, marker bool) {
 	if p.holes = append(p.holes, slot); marker {
 		p.markers = append(p.markers, slot)
-	}
-}
-
-// readLate fills late.
-func (p *strip) readLate() {
-	p.late = resize(p.late, p.n+2+permuteReach)
-	next := 0
-	for i := range p.pieces {
-		c := &p.pieces[i]
-		clear(p.late[next : c.from+c.shift])
-		next = c.to + c.shift
-		p.readLateOf(c, ramp{int32(c.due(c.from) - p.due(c.from+c.shift)), int32(c.interval - p.interval)}, p.late[c.from+c.shift:next])
-	}
-	clear(p.late[next : p.n+1])
-	for _, c := range p.loose {
-		for i, t := range c.ts {
-			p.late[c.slot+i] = int32(t - p.due(c.slot+i))
-		}
-	}
-}
-
-// A ramp is the integers start, start+step, and so on.
-type ramp struct{ start, step int32 }
-
-// readLatePortable fills a roomy list with a ramp, plus the lateness of each of c's slots in its run.
-func (c *piece) readLatePortable(r ramp, out []int32) {
-	if r == (ramp{}) {
-		clear(out)
-	} else {
-		for rest := out[:(len(out)+3)&^3]; len(rest) >= 4; rest, r.start = rest[4:], r.start+4*r.step {
-			rest[0], rest[1], rest[2], rest[3] = r.start, r.start+r.step, r.start+2*r.step, r.start+3*r.step
-		}
-	}
-	switch {
-	case c.flags&allLate != 0 && c.slack() >= Slack:
-		c.late.addEvery(out, c.from, 1, 0, 1)
-	case c.flags&allLate != 0:
-		for i := range out {
-			out[i] += int32(c.late.at(c.from + i))
-		}
-	case c.flags&someLate != 0:
-		delaySome(&c.run, c.from, out)
 	}
 }

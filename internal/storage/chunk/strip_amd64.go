@@ -28,6 +28,14 @@ func (p *strip) readLateOf(c *piece, r ramp, out []int32) {
 	}
 }
 
+func (r ramp) fill(out []int32) {
+	if cpu.X86.HasAVX2 && len(out) > 0 {
+		fillRampAVX2(&out[:(len(out)+lanes-1)&^(lanes-1)][0], len(out), r.start, r.step)
+	} else {
+		r.fillPortable(out)
+	}
+}
+
 func (p *strip) locate(x, step int64, after int, s *Side) {
 	switch c := &p.pieces[0]; {
 	case c.useAVX512():
@@ -48,13 +56,18 @@ const (
 	offsetsPerFetchAVX2 = 16
 )
 
+// hasOffsets reports whether the vector code may try to read r's integers as such offsets.
+func (r *run) hasOffsets() bool {
+	return cpu.X86.HasBMI2 && r.divisor != 0 && r.values.anchors.width <= maxOffsetAnchor && uint64(r.values.base+1<<52) < 1<<53
+}
+
 func (k *picker) pick(c *piece, first, last, n int) {
 	switch span := last - first; {
 	case !c.useAVX2():
 		k.pickPortable(c, first, last, n)
 	case !c.useAVX512():
 		k.pickAVX2(c, first, last, n)
-	case span < offsetsPerFetch*n && k.pickOffsets(c, first, last):
+	case span < offsetsPerFetch*n && k.pickOffsets(c, first, last, n):
 	case k.wantsAll():
 		k.decodeAndPick(c, first, last)
 	case span < slotsPerFetch*n:
@@ -77,14 +90,15 @@ func (k *picker) pick(c *piece, first, last, n int) {
 
 func (k *picker) pickAVX2(c *piece, first, last, n int) {
 	switch span := last - first; {
-	case span < offsetsPerFetchAVX2*n && cpu.X86.HasBMI2 && k.pickOffsets(c, first, last):
+	case span < offsetsPerFetchAVX2*n && k.pickOffsets(c, first, last, n):
 	case k.wantsAll() || c.quickerToDecode(span, n, 1):
 		k.decodeAndPick(c, first, last)
 	default:
 		k.frames.unpack(&c.values, first, last, c.values.base)
 		for j := range k.count {
-			w := &k.sides[j]
-			c.fetchAVX2(&k.frames, k.slotsIn(c, w), w.vs[w.from:w.to])
+			if w := &k.sides[j]; w.from < w.to {
+				fetchAVX2(&c.run, &k.frames, k.widen(c, w), &w.vs[w.from], (w.to-w.from+3)&^3)
+			}
 		}
 	}
 }
@@ -92,24 +106,25 @@ func (k *picker) pickAVX2(c *piece, first, last, n int) {
 // widen is slotsIn.
 func (k *picker) widen(c *piece, w *wanted) *int64 {
 	k.slots = resize(k.slots, w.to-w.from+lanes)
-	widenAVX512(&w.slots[w.from], w.shift-c.shift, &k.slots[0], w.to-w.from)
+	widenAVX2(&w.slots[w.from], w.shift-c.shift, &k.slots[0], w.to-w.from)
 	return &k.slots[0]
 }
 
 // pickOffsets decodes whole frames, as offsets of 32 bits from the run's base, and picks from those. It reports whether they fitted.
-func (k *picker) pickOffsets(c *piece, first, last int) bool {
-	if c.divisor == 0 || c.values.anchors.width > maxOffsetAnchor || uint64(c.values.base+1<<52) >= 1<<53 {
+func (k *picker) pickOffsets(c *piece, first, last, n int) bool {
+	if !c.hasOffsets() {
 		return false
+	}
+	wide := c.useAVX512()
+	if !wide && c.values.signed == 0 && k.octets <= octetReach && 4*n < 3*(last|(frameLen-1)-first&^(frameLen-1)) {
+		return k.pickByOctets(c, first, last)
 	}
 	frame, frames := first>>frameShift, last>>frameShift-first>>frameShift+1
 	k.offsets = resize(k.offsets, frames*frameLen+permuteReach+stripLanes)
 	aligned := k.offsets[-uintptr(unsafe.Pointer(&k.offsets[0]))%64/4:]
-	offsets, wide := &aligned[0], c.useAVX512()
+	offsets := &aligned[0]
 	if wide && k.every > 0 && k.every%4 == 0 && frames > 2 {
 		return k.pickQuads(c, first, last, aligned)
-	}
-	if !wide && k.every > 0 && k.every%8 == 0 && c.values.signed == 0 {
-		return k.pickEighths(c, frame, frames, offsets)
 	}
 	if wide && !readOffsetsAVX512(&c.run, frame, offsets, frames) || !wide && !readOffsetsAVX2(&c.run, frame, offsets, frames) {
 		return false
@@ -121,33 +136,18 @@ func (k *picker) pickOffsets(c *piece, first, last int) bool {
 		case wide:
 			k.pickSide(c, w, aligned, shift, 0)
 		default:
-			k.pickSideAVX2(c, w, offsets, shift, 0)
+			k.pickSideAVX2(c, w, offsets, shift)
 		}
 	}
 	return true
 }
 
-// pickEighths is pickQuads for AVX2, and for one slot of each eight.
-func (k *picker) pickEighths(c *piece, frame, frames int, offsets *int32) bool {
-	for j := range k.count {
-		w := &k.sides[j]
-		if w.from == w.to {
-			continue
-		}
-		if !readEighthsAVX2(&c.run, frame, offsets, frames, (w.shift-c.shift)&7) {
-			return false
-		}
-		k.pickSideAVX2(c, w, offsets, (w.shift-c.shift)>>3-frame*frameLen/8, 3)
-	}
-	return true
-}
-
-// pickSideAVX2 is pickSide.
-func (k *picker) pickSideAVX2(c *piece, w *wanted, offsets *int32, shift, thinning int) {
-	if every := k.every >> thinning; (every == 1 || every == 2) && c.divisor == 1 {
+// pickSideAVX2 is pickSide without thinning.
+func (k *picker) pickSideAVX2(c *piece, w *wanted, offsets *int32, shift int) {
+	if every := k.every; every == 1 || every == 2 {
 		pickDenseAVX2(&c.run, (*int32)(unsafe.Add(unsafe.Pointer(offsets), 4*(w.from*every+shift))), every, &w.vs[w.from], w.to-w.from)
 	} else {
-		pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from, thinning)
+		pickOffsetsAVX2(&c.run, offsets, shift, &w.slots[w.from], &w.vs[w.from], w.to-w.from)
 	}
 }
 
@@ -201,20 +201,16 @@ func readOffsetsAVX2(r *run, frame int, out *int32, frames int) (ok bool)
 func pickOffsetsAVX512(r *run, offsets *int32, shift, reach int, slots *int32, vs *float64, n, thinning int)
 
 //go:noescape
-func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n, thinning int)
+func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n int)
 
-// pickDenseAVX2 takes only whole numbers.
-//
 //go:noescape
 func pickDenseAVX2(r *run, offsets *int32, every int, vs *float64, n int)
 
-// readEighthsAVX2 is readOffsetsAVX2 for the items 8i+phase alone, of a column that is not signed.
-//
 //go:noescape
-func readEighthsAVX2(r *run, frame int, out *int32, frames, phase int) (ok bool)
+func fillRampAVX2(out *int32, n int, start, step int32)
 
 //go:noescape
-func widenAVX512(slots *int32, shift int, out *int64, n int)
+func widenAVX2(slots *int32, shift int, out *int64, n int)
 
 // unpackNarrowAVX512 fills out with a ramp, plus the items of p from one on.
 //

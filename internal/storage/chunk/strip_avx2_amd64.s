@@ -25,9 +25,9 @@ GLOBL spread<>(SB), RODATA|NOPTR, $32
 #define EACH_GROUP(do) do(0); do(1); do(2); do(3); do(4); do(5); do(6); do(7)
 
 // A frame's differences gather at DI, from a byte of each on the stack.
-#define SET_BYTE(group) VPMOVZXBD (8*group)(SP), Y0; VMOVDQA Y0, (32*group)(DI)
-#define WITH_BYTE(group) VMOVDQA (32*group)(DI), Y1; VPSLLD $8, Y1, Y1; VPMOVZXBD (8*group)(SP), Y0; VPOR Y1, Y0, Y0
-#define ADD_BYTE(group) WITH_BYTE(group); VMOVDQA Y0, (32*group)(DI)
+#define SET_BYTE(group) VPMOVZXBD (8*group)(SP), Y0; VMOVDQU Y0, (32*group)(DI)
+#define WITH_BYTE(group) VMOVDQU (32*group)(DI), Y1; VPSLLD $8, Y1, Y1; VPMOVZXBD (8*group)(SP), Y0; VPOR Y1, Y0, Y0
+#define ADD_BYTE(group) WITH_BYTE(group); VMOVDQU Y0, (32*group)(DI)
 
 // RUNNING_TOTAL leaves that of Y0 in Y1.
 #define RUNNING_TOTAL \
@@ -44,13 +44,13 @@ GLOBL spread<>(SB), RODATA|NOPTR, $32
 	RUNNING_TOTAL                \
 	VPSUBD     Y0, Y1, Y0        \
 	VPADDD     NEXT, Y0, Y0      \
-	VMOVDQA    Y0, (32*group)(DI) \
+	VMOVDQU    Y0, (32*group)(DI) \
 	VPERMD     Y1, SEVEN, Y1     \
 	VPADDD     Y1, NEXT, NEXT
 
 #define FINISH_WIDE(group) WITH_BYTE(group); VPSUBD BIASES, Y0, Y0; ADD_UP(group)
 #define FINISH(group) VPMOVZXBD (8*group)(SP), Y0; VPSUBD BIASES, Y0, Y0; ADD_UP(group)
-#define REPEAT(group) VMOVDQA NEXT, (32*group)(DI)
+#define REPEAT(group) VMOVDQU NEXT, (32*group)(DI)
 
 // PLANE doubles 32 bytes, and adds to each its bit of the plane in Y2.
 #define PLANE(half, bytes) VPSHUFB half, Y2, Y3; VPAND EACH_BIT, Y3, Y3; VPCMPEQB EACH_BIT, Y3, Y3; VPADDB bytes, bytes, bytes; VPSUBB Y3, bytes, bytes
@@ -133,18 +133,16 @@ middle:
 	EACH_GROUP(ADD_BYTE)
 	JMP bytes
 
-// func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n, thinning int)
-TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-56
+// func pickOffsetsAVX2(r *run, offsets *int32, shift int, slots *int32, vs *float64, n int)
+TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-48
 	MOVQ r+0(FP), BX
 	MOVQ offsets+8(FP), SI
 	MOVQ shift+16(FP), AX
 	MOVQ slots+24(FP), R8
 	MOVQ vs+32(FP), DI
 	MOVQ n+40(FP), CX
-	MOVQ thinning+48(FP), R9
 	LEAQ (SI)(AX*4), SI
 
-	VMOVQ        R9, X7
 	VPBROADCASTD -4(R8)(CX*4), Y8                      // the last slot
 	VCVTSI2SDQ   (run_values+column_base)(BX), X8, X9
 	VBROADCASTSD X9, Y9
@@ -155,9 +153,8 @@ TEXT ·pickOffsetsAVX2(SB), NOSPLIT, $0-56
 loop:
 	// Eight slots that are among sixteen are shuffled out of those. The list's last vector may end with anything.
 	VPMINUD      (R8), Y8, Y0
-	VPSRLD       X7, Y0, Y0
-	SHRXL        R9, (R8), AX
-	SHRXL        R9, 28(R8), DX
+	MOVL         (R8), AX
+	MOVL         28(R8), DX
 	SUBL         AX, DX
 	CMPL         DX, $16
 	JCC          far
@@ -301,11 +298,25 @@ TEXT ·pickDenseAVX2(SB), NOSPLIT, $0-40
 	VPXOR        X9, X9, X9
 	VCVTSI2SDQ   (run_values+column_base)(BX), X9, X9
 	VBROADCASTSD X9, Y9
+	VBROADCASTSD run_divisor(BX), Y10
+	MOVQ         $0x3ff0000000000000, R13
+	XORQ         run_divisor(BX), R13     // 0 for whole numbers
 	XORQ         AX, AX
 	CMPQ         every+16(FP), $1
 	JNE          second
 
-#define STORE_EIGHT(loop) VADDPD Y9, Y0, Y0; VADDPD Y9, Y1, Y1; VMOVUPD Y0, (DI)(AX*8); VMOVUPD Y1, 32(DI)(AX*8); ADDQ $8, AX; CMPQ AX, CX; JLT loop
+#define STORE_EIGHT(loop) \
+	VADDPD  Y9, Y0, Y0       \
+	VADDPD  Y9, Y1, Y1       \
+	TESTQ   R13, R13         \
+	JZ      3(PC)            \
+	VDIVPD  Y10, Y0, Y0      \
+	VDIVPD  Y10, Y1, Y1      \
+	VMOVUPD Y0, (DI)(AX*8)   \
+	VMOVUPD Y1, 32(DI)(AX*8) \
+	ADDQ    $8, AX           \
+	CMPQ    AX, CX           \
+	JLT     loop
 
 all:
 	VCVTDQ2PD (SI)(AX*4), Y0
@@ -325,60 +336,47 @@ second:
 	VZEROUPPER
 	RET
 
-DATA ones<>+0(SB)/8, $0x0302020102010100 // in each number below 16
-DATA ones<>+8(SB)/8, $0x0403030203020201
-GLOBL ones<>(SB), RODATA|NOPTR, $16
+// func fillRampAVX2(out *int32, n int, start, step int32)
+TEXT ·fillRampAVX2(SB), NOSPLIT, $0-24
+	MOVQ         out+0(FP), DI
+	MOVQ         n+8(FP), CX
+	LEAQ         start+16(FP), AX
+	VPBROADCASTD (AX), Y0
+	VPBROADCASTD 4(AX), Y1
+	VPMOVZXBD    eight<>(SB), Y2
+	VPMULLD      Y1, Y2, Y2
+	VPADDD       Y2, Y0, Y0
+	VPSLLD       $3, Y1, Y1
 
-// func readEighthsAVX2(r *run, frame int, out *int32, frames, phase int) (ok bool)
-//
-// Shifted left by 8-phase, each byte of a plane has the differences from one wanted item to the next.
-TEXT ·readEighthsAVX2(SB), NOSPLIT, $0-41
-	MOVQ    r+0(FP), BX
-	MOVQ    frame+8(FP), R8
-	MOVQ    out+16(FP), DI
-	MOVQ    frames+24(FP), CX
-	MOVQ    $8, AX
-	SUBQ    phase+32(FP), AX
-	VMOVQ   AX, X8
-	VMOVDQU ones<>(SB), X9
-	CONSTANT($0x0f0f0f0f0f0f0f0f, X10, Y10)
-
-frame:
-	FRAME
-	VMOVD        R11, X12
-	VPBROADCASTD X12, NEXT
-	TESTQ        R10, R10
-	JZ           store
-	CMPQ         R10, $const_maxOffsetPlanes
-	JGT          done
-	VPXOR        Y0, Y0, Y0
-
-plane:
-	VMOVQ     -8(SI)(R10*8), X1
-	VPSLLQ    X8, X1, X1
-	VPSRLQ    $4, X1, X2
-	VPAND     X10, X1, X1
-	VPAND     X10, X2, X2
-	VPSHUFB   X1, X9, X1
-	VPSHUFB   X2, X9, X2
-	VPADDB    X2, X1, X1
-	VPMOVZXBD X1, Y1
-	VPADDD    Y0, Y0, Y0
-	VPADDD    Y1, Y0, Y0
-	DECQ      R10
-	JNZ       plane
-	RUNNING_TOTAL
-	VPADDD    Y1, NEXT, NEXT
-
-store:
-	VMOVDQU NEXT, (DI)
-	INCQ    R8
+loop:
+	VMOVDQU Y0, (DI)
+	VPADDD  Y1, Y0, Y0
 	ADDQ    $32, DI
-	DECQ    CX
-	JNZ     frame
+	SUBQ    $8, CX
+	JGT     loop
+	VZEROUPPER
+	RET
 
-done:
-	TESTQ CX, CX
-	SETEQ ok+40(FP)
+// func widenAVX2(slots *int32, shift int, out *int64, n int)
+TEXT ·widenAVX2(SB), NOSPLIT, $0-32
+	MOVQ         slots+0(FP), SI
+	MOVQ         out+16(FP), DI
+	MOVQ         n+24(FP), CX
+	LEAQ         shift+8(FP), AX
+	VPBROADCASTD (AX), Y2
+	VPBROADCASTD -4(SI)(CX*4), Y3 // the last slot
+
+loop:
+	VPMINUD      (SI), Y3, Y0
+	VPADDD       Y2, Y0, Y0
+	VEXTRACTI128 $1, Y0, X1
+	VPMOVZXDQ    X0, Y0
+	VPMOVZXDQ    X1, Y1
+	VMOVDQU      Y0, (DI)
+	VMOVDQU      Y1, 32(DI)
+	ADDQ         $32, SI
+	ADDQ         $64, DI
+	SUBQ         $8, CX
+	JGT          loop
 	VZEROUPPER
 	RET

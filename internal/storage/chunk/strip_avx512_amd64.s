@@ -341,26 +341,6 @@ second:
 	VCVTQQ2PD Z1, Z1
 	JMP       picked
 
-// func widenAVX512(slots *int32, shift int, out *int64, n int)
-TEXT ·widenAVX512(SB), NOSPLIT, $0-32
-	MOVQ         slots+0(FP), SI
-	VPBROADCASTQ shift+8(FP), Z1
-	MOVQ         out+16(FP), DI
-	MOVQ         n+24(FP), CX
-	VPBROADCASTD -4(SI)(CX*4), Y2
-
-loop:
-	VPMINUD   (SI), Y2, Y0
-	VPMOVZXDQ Y0, Z0
-	VPADDQ    Z1, Z0, Z0
-	VMOVDQU64 Z0, (DI)
-	ADDQ      $32, SI
-	ADDQ      $64, DI
-	SUBQ      $8, CX
-	JGT       loop
-	VZEROUPPER
-	RET
-
 // RAMP leaves the first sixteen integers of a ramp in Z6, and what leads to the next sixteen in Z7.
 #define RAMP(start, step) \
 	VPMOVZXBD    sixteen<>(SB), LANES \

@@ -115,6 +115,11 @@ func (r *run) fetchAVX2(f *frames, slots []int64, vs []float64) {
 
 func (r *run) readTimes(from int, out []int64) {
 	switch {
+	case !r.useAVX512() && r.slack() >= Slack && r.flags&allLate != 0:
+		r.late.unpack(from, 0, out)
+		for i, t := 0, r.due(from); i < len(out); i, t = i+1, t+r.interval {
+			out[i] += t
+		}
 	case !r.useAVX512():
 		r.readTimesPortable(from, out)
 	case r.flags&allLate != 0:
@@ -125,10 +130,36 @@ func (r *run) readTimes(from int, out []int64) {
 }
 
 func (r *run) readValues(from int, out []float64) {
-	if r.useAVX512() {
+	switch {
+	case r.useAVX512():
 		readValuesAVX512(r, from, &out[0], len(out))
-	} else {
+	case r.useAVX2() && r.hasOffsets():
+		r.readValuesAVX2(from, out)
+	default:
 		r.readValuesPortable(from, out)
+	}
+}
+
+// readValuesAVX2 decodes a few frames at a time, as offsets from the base.
+func (r *run) readValuesAVX2(from int, out []float64) {
+	const atOnce = 4 * frameLen
+	var offsets [atOnce]int32
+	for len(out) > 0 {
+		skip := from & (frameLen - 1)
+		n := min(len(out), atOnce-skip)
+		switch whole := n &^ (lanes - 1); {
+		case !readOffsetsAVX2(r, from>>frameShift, &offsets[0], frameCount(skip+n)):
+			r.readValuesPortable(from, out)
+			return
+		case whole == 0:
+			for i := range n {
+				out[i] = toFloat(r.values.base+int64(offsets[skip+i]), r.divisor)
+			}
+		default: // The last vector overlaps the one before it.
+			pickDenseAVX2(r, &offsets[skip], 1, &out[0], whole)
+			pickDenseAVX2(r, &offsets[skip+n-lanes], 1, &out[n-lanes], lanes)
+		}
+		from, out = from+n, out[n:]
 	}
 }
 

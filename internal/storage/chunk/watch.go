@@ -1,6 +1,9 @@
 package chunk
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A watch has an Ends also find the last even part of each series, in times that reach beyond its windows.
 type watch struct {
@@ -30,6 +33,18 @@ func (e *Ends) Watches() bool { return e.watches }
 // LastEven returns the even part with which a watched series ends, if it does.
 func (e *Ends) LastEven(i int) (_ Even, ok bool) {
 	return e.watched[i].last, e.watched[i].state == evenListed
+}
+
+// Retake ends any watch, and forgets what some skipped series have been given, so that they can be added afresh.
+func (e *Ends) Retake(series []int32) {
+	e.watches = false
+	e.Resets = slices.DeleteFunc(e.Resets, func(r Reset) bool { return e.Skipped[r.Window/len(e.windows)] })
+	for _, i := range series {
+		e.Skipped[i] = false
+		for step := range e.windows {
+			e.Last.Rank[int(i)*len(e.windows)+step] = -1
+		}
+	}
 }
 
 // resume has e.evenness go on with a series, for a piece that has these times.

@@ -18,7 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// Under cluster version 3, a query node saves the exemplars that it holds in a folder. docs/formats.md describes the files.
+// Under cluster version 3, a query node saves the exemplars that it holds in a folder. internal/store/shard/FORMAT.md describes the files.
 
 const (
 	fileName                                     = "%016x.v1"

@@ -9,7 +9,7 @@
 //
 // A run is a table with a row for each histogram and a column for each bucket. No counter resets
 // inside a run, so a rate needs only the two rows at the edges of its window, and any row
-// is read without those before it. docs/formats.md draws the bytes.
+// is read without those before it. FORMAT.md draws the bytes.
 package native
 
 import (

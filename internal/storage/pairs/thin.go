@@ -44,12 +44,13 @@ type disturbance struct{ from, to int64 }
 
 // Holes appends those of the copy at some place, in order. Without the samples in any of them, Merge picks the same, whatever
 // samples without a sender there are, or come later. So it does once all copies have expired up to some time, unless
-// there is a sample without a sender within the leader's first two scrapes after that.
+// there is a sample without a sender within the leader's first two scrapes after that. Samples of any sender may still be
+// added before the first of this copy and of its leader's, or after the last.
 //
 // copies are as for Merge, and have all their samples in [mint, maxt]. Those samples and the turns up to maxt must be final.
 func (t *Thinner) Holes(dst []Hole, copies []Copy, place int, kind Kind, mint, maxt int64) []Hole {
 	own := &copies[place]
-	if own.Sender == "" || own.StandIn {
+	if own.Sender == "" || own.StandIn || len(own.T) == 0 {
 		return dst
 	}
 	if t.margin = 0; kind == Result {
@@ -64,13 +65,14 @@ func (t *Thinner) Holes(dst []Hole, copies []Copy, place int, kind Kind, mint, m
 		if leader < 0 || !slices.Contains(turn.Order[1:], own.Sender) {
 			continue
 		}
-		// What lies beyond mint and maxt is not known, and may be the worst.
-		from, to := max(turn.From, mint+longMemory), min(until-1, maxt-longMemory)
-		if to-from < ShortestHole {
+		whole := copies[leader].T
+		led := between(whole, max(turn.From, mint), min(until-1, maxt))
+		if len(led) < leaderSettles {
 			continue
 		}
-		led := between(copies[leader].T, max(turn.From, mint), min(until-1, maxt))
-		if len(led) < leaderSettles {
+		// What lies beyond the two copies' ends is not known, and may be the worst. After a restore, another shard may yet hand it over.
+		from, to := max(turn.From, max(whole[0], own.T[0])+longMemory), min(until-1, min(whole[len(whole)-1], own.T[len(own.T)-1])-longMemory)
+		if to-from < ShortestHole {
 			continue
 		}
 		t.findDisturbances(copies, &copies[leader], led, kind)

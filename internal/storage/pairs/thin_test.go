@@ -201,3 +201,27 @@ func TestADayOfAStandbyIsMostlyThinned(t *testing.T) {
 		require.Less(t, left, most)
 	}
 }
+
+// After a restore, a shard may be handed what a series had before it began there, or after it ended. Some replicas have thinned by then.
+func TestThinningBeforeAHandoverLeavesWhatThinningAfterItDoes(t *testing.T) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		d.calmDown()
+		turns := d.turnsBy(d.length * 2)
+		thin := func(copies copySet) copySet { return pairstest.Thin(copies, d.kind, turns, -d.length, 2*d.length, all) }
+		view, late := pairstest.View(d.copies, d.kind, turns), thin(d.copies)
+		for range 5 {
+			from := d.Int64N(d.length / 2)
+			to := from + d.Int64N(d.length)
+			early := thin(d.within(from, to))
+			for source, own := range d.copies {
+				early[source] = slices.Concat(own.Within(-d.length, from-1), early[source], own.Within(to+1, 2*d.length))
+			}
+			if got := pairstest.View(early, d.kind, turns); !view.Equal(got) {
+				t.Fatalf("with its own samples in [%d, %d]: %s", from, to, d.firstDifference(view, got))
+			}
+			for source, got := range thin(early) {
+				requireSame(t, late[source], got)
+			}
+		}
+	})
+}

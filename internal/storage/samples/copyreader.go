@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
 )
 
 // A copyReader lets compaction read the copies of a series together, from just the blocks that it works on.
@@ -20,6 +21,12 @@ func newCopyReader(l layout, next ID, turns *Turns) *copyReader {
 	c := &copyReader{view: &View{viewState: &viewState{viewFiles: files, floor: math.MinInt64}}}
 	c.renew()
 	return c
+}
+
+// sources is View.sources for a pass over a block. That goes by metric, so each series' labels would be in another sector.
+func (c *copyReader) sources() func(ID) pairs.Source {
+	value := c.view.index().LabelOfAll(pairs.StoredLabel)
+	return func(id ID) pairs.Source { return pairs.ParseSource(value(id)) }
 }
 
 // renew bounds the readers' memory.

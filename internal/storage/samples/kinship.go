@@ -105,7 +105,12 @@ func (k Kinship) With(v *View, ids []ID, account *budget.Account) (Kinship, erro
 	missing := func(yield func(ID) bool) {
 		rest := old.ids
 		for _, id := range ids {
-			if rest = rest[index.Gallop(rest, id):]; (len(rest) == 0 || rest[0] != id) && !yield(id) {
+			if len(rest) > 0 && rest[0] != id {
+				rest = rest[index.Gallop(rest, id):]
+			}
+			if len(rest) > 0 && rest[0] == id {
+				rest = rest[1:]
+			} else if !yield(id) {
 				return
 			}
 		}
@@ -119,7 +124,7 @@ func (k Kinship) With(v *View, ids []ID, account *budget.Account) (Kinship, erro
 	}
 	scope := account.Scope()
 	defer scope.Close()
-	const addedBytes, oldBytes = 128, 4 // in the lists and the map below
+	const addedBytes, oldBytes = 136, 4 // in the lists and the map below
 	if err := scope.Reserve(int64(addedBytes*count + oldBytes*len(old.ids))); err != nil {
 		return nil, err
 	}
@@ -191,37 +196,64 @@ func familyOf(key []byte) (_ []byte, family [2]uint64, dotted bool) {
 func (k *kin) fill(old, added *kin) {
 	copy(k.sources, added.sources)
 	copy(k.text, added.text)
+	places := k.interleave(old, added)
+	rings := make(map[[2]uint64]int32, len(places)/2)
+	var mayHave [1 << 10]uint64 // a bit for each of those families, which spares most old members the map
+	var firsts []int32
+	for _, at := range places {
+		m := &k.members[at]
+		m.next = at
+		if ring, found := rings[m.family]; found {
+			k.splice(ring, at)
+			continue
+		}
+		rings[m.family], firsts = at, append(firsts, at)
+		mayHave[m.family[0]>>54] |= 1 << (m.family[0] % 64)
+	}
+	for at := int32(0); int(at) < len(k.members); at++ {
+		if len(places) > 0 && places[0] == at {
+			places = places[1:]
+		} else if m := &k.members[at]; mayHave[m.family[0]>>54]>>(m.family[0]%64)&1 != 0 {
+			if ring, found := rings[m.family]; found {
+				k.splice(ring, at)
+				delete(rings, m.family)
+			}
+		}
+	}
+	for _, first := range firsts {
+		for at := range k.family(int(first)) {
+			m := &k.members[at]
+			twin := &k.members[m.next]
+			a, b := k.source(m), k.source(twin)
+			m.isTwin = twin != m && int(twin.next) == at && m.dotted == twin.dotted && a.Group == b.Group && a.Sender != "" && b.Sender != "" && !a.StandIn && !b.StandIn
+		}
+	}
+}
+
+// interleave copies the members of two kins, of which the old ones stay in their rings. It returns the places of the added ones.
+func (k *kin) interleave(old, added *kin) (places []int32) {
+	places = make([]int32, len(added.ids))
+	if len(old.ids) == 0 || old.ids[len(old.ids)-1] < added.ids[0] { // as new series are
+		copy(k.ids[copy(k.ids, old.ids):], added.ids)
+		copy(k.members[copy(k.members, old.members):], added.members)
+		for n := range places {
+			places[n] = int32(len(old.ids) + n)
+		}
+		return places
+	}
 	moved := make([]int32, 0, len(old.ids)) // each old member's new place
-	rings := make(map[[2]uint64]int32, len(added.ids)/2)
 	for at, n := 0, 0; at < len(k.ids); at++ {
 		if i := len(moved); n == len(added.ids) || i < len(old.ids) && old.ids[i] < added.ids[n] {
 			k.ids[at], k.members[at], moved = old.ids[i], old.members[i], append(moved, int32(at))
-			continue
-		}
-		k.ids[at], k.members[at] = added.ids[n], added.members[n]
-		n++
-		k.members[at].next = int32(at)
-		if ring, found := rings[k.members[at].family]; found {
-			k.splice(ring, int32(at))
 		} else {
-			rings[k.members[at].family] = int32(at)
+			k.ids[at], k.members[at], places[n] = added.ids[n], added.members[n], int32(at)
+			n++
 		}
 	}
 	for _, at := range moved {
 		k.members[at].next = moved[k.members[at].next]
 	}
-	for _, at := range moved {
-		if ring, found := rings[k.members[at].family]; found {
-			k.splice(ring, at)
-			delete(rings, k.members[at].family)
-		}
-	}
-	for at := range k.members {
-		m := &k.members[at]
-		twin := &k.members[m.next]
-		a, b := k.source(m), k.source(twin)
-		m.isTwin = twin != m && int(twin.next) == at && m.dotted == twin.dotted && a.Group == b.Group && a.Sender != "" && b.Sender != "" && !a.StandIn && !b.StandIn
-	}
+	return places
 }
 
 // splice makes one ring of the two that have these places.

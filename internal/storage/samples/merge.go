@@ -50,6 +50,7 @@ type merger struct {
 	// These are of a batch.
 	plainIDs, leaderIDs []ID
 	hopefuls            []hopeful
+	changing            []int32 // see changesHandsSoon
 
 	mostSamples, mostRunBytes int // that one series has needed, and are reserved for
 	runBytes                  int // of this series
@@ -354,5 +355,5 @@ func (m *merger) size() int {
 	if m == nil {
 		return 0
 	}
-	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.terms)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.tabledTimes)+cap(m.ownTimes)+2*len(m.validities))
+	return int(unsafe.Sizeof(*m)) + m.any.Size() + m.leader.Size() + m.past.reader.Size() + m.evenness.Size() + 64*(cap(m.relatives)+cap(m.terms)+cap(m.leads)+cap(m.stretches)+cap(m.hopefuls)+cap(m.changing)+cap(m.tabledTimes)+cap(m.ownTimes)+2*len(m.validities))
 }

@@ -42,6 +42,11 @@ func (n *Names) Label(name string) func(ID) string { return n.index().Label(name
 // AppendKey appends a series' labels as they are stored.
 func (n *Names) AppendKey(dst []byte, id ID) []byte { return n.index().AppendKey(dst, id) }
 
+// Sums is index.Index.Sums.
+func (n *Names) Sums(of func(name, value string) index.Sum) func(ID) index.Sum {
+	return n.index().Sums(of)
+}
+
 // Shared returns the labels that all of some series have, with the same values.
 func (n *Names) Shared(ids []ID) labels.Labels { return index.KeyLabels(n.index().SharedKey(ids)) }
 

@@ -129,7 +129,7 @@ func (job rewrite) newThinner(present *index.Set, scratch *mapped.Scratch) *thin
 		return nil
 	}
 	t := &thinner{times: times, copyReader: newCopyReader(layout{blocks: job.blocks, segments: job.segments, spans: job.thinning.spans}, job.next, job.thinning.turns)}
-	t.sourceOf, t.families = t.view.sources(), mapped.Make[uint64](scratch, present.Len())[:0]
+	t.sourceOf, t.families = t.sources(), mapped.Make[uint64](scratch, present.Len())[:0]
 	step := job.pacer.begin()
 	for id, more := present.Next(0); more; id, more = present.Next(id + 1) {
 		if step(); t.view.spans.alive(id) && t.sourceOf(id).Sender != "" {

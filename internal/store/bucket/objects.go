@@ -28,7 +28,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
-// docs/formats.md draws the bucket.
+// docs/internals/formats.md draws the bucket.
 
 const (
 	labelsSuffix = ".labels.gz"

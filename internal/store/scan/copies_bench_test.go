@@ -25,9 +25,13 @@ import (
 type pairWeek struct {
 	name      string
 	senders   []string
-	takeovers int // one a day, the last of them half an hour ago
-	failOdds  int // one scrape in so many fails, unless it is 0
+	takeovers int  // one a day, the last of them half an hour ago
+	failOdds  int  // one scrape in so many fails, unless it is 0
+	churns    bool // all but the first few series live for a day
 }
+
+// lastingSeries give the senders' pulses.
+const lastingSeries = 20
 
 // isDown reports whether a sender restarts at a time, which takes it two minutes.
 func (w pairWeek) isDown(sender int, t int64) bool {
@@ -41,7 +45,15 @@ func (w pairWeek) scrapes(shard, series, sender int) (ts []int64, vs []float64) 
 	const interval, start = 15_000, benchEnd - (7*24+1)*60*minute
 	random := rand.New(rand.NewPCG(uint64(shard), uint64(series)))
 	phase, most, v := random.Int64N(interval/2)+int64(sender)*interval/2, 2<<random.IntN(7), 0.0
-	for t := start + phase; t <= benchEnd; t += interval {
+	born, ends := int64(start), int64(benchEnd+interval)
+	if w.churns && series >= lastingSeries {
+		born += random.Int64N(benchEnd - start - 60*minute)
+		ends = born + 24*60*minute
+	}
+	for t := born + phase; t <= benchEnd; t += interval {
+		if t >= ends {
+			return append(ts, t), append(vs, marker)
+		}
 		if v += float64(random.IntN(most)); w.isDown(sender, t) {
 			continue
 		}
@@ -60,7 +72,7 @@ func (w pairWeek) open(b *testing.B, shard int, isTwin bool) *samples.DB {
 	require.NoError(b, err)
 	var pulses pairs.Ledger
 	for n, name := range w.senders {
-		for i := range 20 {
+		for i := range lastingSeries {
 			ts, _ := w.scrapes(shard, i, n)
 			pulses.Add(sourceOf("x", name).Sender, ts...)
 		}
@@ -120,7 +132,8 @@ func BenchmarkPairs(b *testing.B) {
 	})
 	pair := []string{"a", "b"}
 	for _, w := range []pairWeek{
-		{"group_of_one", pair[:1], 0, 0}, {"healthy", pair, 0, 0}, {"one_takeover", pair, 1, 0}, {"daily_takeover", pair, 7, 0}, {"failing", pair, 0, 1000},
+		{name: "group_of_one", senders: pair[:1]}, {name: "healthy", senders: pair}, {name: "churn", senders: pair, churns: true},
+		{name: "one_takeover", senders: pair, takeovers: 1}, {name: "daily_takeover", senders: pair, takeovers: 7}, {name: "failing", senders: pair, failOdds: 1000},
 	} {
 		b.Run(w.name, func(b *testing.B) {
 			var both [2]cluster

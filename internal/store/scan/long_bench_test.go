@@ -136,9 +136,11 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"twin_20m", `sum by (region) (rate(http_requests_total[20m15s]))`, 7 * day, 20 * minute, 0},
 		panel{"one_cluster", `sum by (status) (rate(http_requests_total{cluster="eu-west-1"}[5m]))`, 7 * day, 10 * minute, 0},
 		panel{"unaligned", flagship, 7 * day, 10 * minute, 277_123},
+		panel{"gauge_unaligned", `avg by (region) (` + memory + `)`, 7 * day, 10 * minute, 277_123},
 		panel{"window_1d", `sum by (region) (rate(http_requests_total[1d]))`, 6 * day, 10 * minute, 0},
 		panel{"instant_6d", `sum by (region) (increase(http_requests_total[6d]))`, 0, 0, 277_123},
 		panel{"fractions", `sum by (region) (rate(container_cpu_usage_seconds_total[5m]))`, 7 * day, 10 * minute, 0},
+		panel{"fractions_7m", `sum by (region) (rate(container_cpu_usage_seconds_total[7m]))`, 7 * day, 10 * minute, 0},
 		panel{"join", `sum by (team) (rate(http_requests_total[5m]) * on (instance) group_left (team) kube_pod_info)`, 7 * day, 10 * minute, 0},
 		panel{"irate", `sum by (region) (irate(http_requests_total[10m15s]))`, 7 * day, 10 * minute, 0},
 		panel{"buckets", `histogram_quantile(0.99, sum by (le) (rate(http_request_duration_seconds_bucket[5m])))`, 7 * day, 10 * minute, 0},
@@ -167,6 +169,26 @@ func BenchmarkPanels(b *testing.B) {
 		panel{"six_hours", flagship, 6 * hour, minute / 2, 0},
 		panel{"step_20s", `sum by (region) (rate(http_requests_total[1m]))`, 6 * hour, minute / 3, 0},
 		panel{"day", `sum by (region) (rate(http_requests_total[2m15s]))`, day, 2 * minute, 0},
+	)
+	rate := func(function, window string) string {
+		return `sum by (region) (` + function + `(http_requests_total[` + window + `]))`
+	}
+	run("steps", dataset.Spec{Size: "slice", Aged: true, History: 2 * day}, []int64{benchEnd - 64*minute, benchEnd - 24*minute, benchEnd - 8*minute},
+		panel{"refresh", flagship, 5 * minute, minute / 4, 0},
+		panel{"quarter", rate("rate", "1m"), 15 * minute, minute / 4, 0},
+		panel{"15s", rate("rate", "1m"), hour, minute / 4, 0},
+		panel{"30s", flagship, 3 * hour, minute / 2, 0},
+		panel{"45s", rate("rate", "1m"), 6 * hour, 45_000, 0},
+		panel{"90s", flagship, 12 * hour, 90_000, 0},
+		panel{"120s", rate("rate", "2m15s"), day, 2 * minute, 0},
+		panel{"165s", rate("rate", "3m"), day, 165_000, 0},
+		panel{"240s", rate("rate", "4m15s"), day, 4 * minute, 0},
+		panel{"600s", rate("rate", "1m"), 2 * day, 10 * minute, 0},
+		panel{"600s_cells", flagship, 2 * day, 10 * minute, 0},
+		panel{"1h", rate("rate", "1m"), 2 * day, hour, 0},
+		panel{"long_window", rate("rate", "6h1m"), day, 10 * minute, 0},
+		panel{"irate_120s", rate("irate", "5m"), day, 2 * minute, 0},
+		panel{"irate_900s", rate("irate", "5m"), 2 * day, 15 * minute, 0},
 	)
 	const job = `sum by (route) (rate(http_requests_total{cluster="eu-west-1",status="200"}[5m]))`
 	run("dense", dataset.Spec{Size: "slice", Aged: true, History: 8 * day, ShortHistory: 25 * minute}, []int64{benchEnd},

@@ -37,6 +37,8 @@ type entryWriter struct {
 	records int          // that have been applied
 	single  write.Record // of a row
 
+	relabelledPassed int // see nextRelabelled
+
 	// The series of the current record: its labels until it has an id.
 	key    []byte
 	digest samples.Digest // of key
@@ -155,7 +157,7 @@ func (a *entryWriter) admit(r *write.Record) (write.Reason, error) {
 		return a.refuseUnlessStored(r, write.Expired)
 	case a.hasExpired(r.T):
 		return write.Expired, nil
-	case r.T <= a.seal.through && !a.Backfill:
+	case r.T <= a.seal.Through && !a.Backfill:
 		return a.refuseUnlessStored(r, write.Sealed)
 	case r.T > a.After+a.maxAhead && a.Again:
 		return a.refuseUnlessStored(r, write.TooNew)
@@ -193,6 +195,9 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			return a.refuseUnlessStored(r, reason)
 		}
 	}
+	if mayStore, reason, err := a.checkHold(r); !mayStore {
+		return reason, err
+	}
 	if a.Backfill {
 		a.summarizeBackfill(r.T)
 	}
@@ -206,7 +211,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	case samples.Duplicate:
 		a.duplicates++
 		if a.Backfill { // it must show at once, even if a remote write has only just brought it
-			a.changes.note(r.T, true)
+			a.changes.Note(r.T, true)
 		}
 	case samples.Conflict:
 		if !a.mayBeThinned(r.T) { // as one that another shard hands over may be
@@ -225,22 +230,22 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 // noteStored follows every sample that is stored. It takes some series that have each got one at the same time.
 func (a *entryWriter) noteStored(ids []samples.ID, t int64, fromGroup bool) {
 	a.stored += len(ids)
-	if a.stamp <= a.sweepsUntil && t+ha.Lookback >= a.seal.through {
+	if a.stamp <= a.sweepsUntil && t+ha.Lookback >= a.seal.Through {
 		a.ruling.Ungrouped.Note(ids, t, fromGroup)
 	}
 	if lateness := feed.LatenessOf(t, a.stamp); lateness > 0 && !a.Backfill {
-		a.changes.noteLate(t, lateness, ids...)
+		a.changes.NoteLate(t, lateness, ids...)
 	} else {
-		a.changes.note(t, a.Backfill)
+		a.changes.Note(t, a.Backfill)
 	}
 }
 
 // nameLate gives the entry's late changes the labels that their series share.
 func (m *Machine) nameLate() {
-	if len(m.changes.late) > 0 {
+	if m.changes.HasLate() {
 		names := m.db.Names()
 		defer names.Close()
-		m.changes.nameLate(names.Shared)
+		m.changes.NameLate(names.Shared)
 	}
 }
 

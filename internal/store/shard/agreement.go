@@ -68,7 +68,7 @@ func (a *entryWriter) checkAgreement() {
 	if a.receipt.Again {
 		sum = combine(sum, 1)
 	}
-	for _, state := range [...]uint64{a.index, uint64(a.seal.through), uint64(a.expiry.hidden()), uint64(a.expiry.deleted), a.lineage.now.sum, a.settings.Version} {
+	for _, state := range [...]uint64{a.index, uint64(a.seal.Through), uint64(a.expiry.hidden()), uint64(a.expiry.deleted), a.lineage.now.sum, a.settings.Version} {
 		sum = combine(sum, state)
 	}
 	a.setHash(applyHash{a.index, sum})

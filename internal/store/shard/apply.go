@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
 )
 
 func (m *Machine) header(origin write.Origin) header {
@@ -17,7 +18,7 @@ func (m *Machine) header(origin write.Origin) header {
 		version:  m.Version(),
 		Origin:   origin,
 		offered:  m.config.Settings(),
-		sealNews: m.news.get(),
+		sealNews: m.news.Get(),
 		proposer: m.proposer.Load(),
 		room:     *m.room.Load(),
 		ids:      *m.shownIDs.Load(),
@@ -79,7 +80,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	a.receipt.Stored = m.limitStored(a.header)
-	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.writable)
+	m.elections.Advance(m.expiry.lastStamp, e.Stamp, a.header.sealNews.Writable)
 	err := m.expire(e)
 	if err == nil && a.Backfill && m.refills(d.B) {
 		err = m.reopen()
@@ -88,19 +89,20 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
 	}
 	earliest, latest := m.present(e)
-	clockTrusted := a.clockTrusted || m.seal.isNew()
+	clockTrusted := a.sealNews.ClockTrusted || m.seal.IsNew()
 	m.advanceSeal(e, a.header, earliest)
 	a.advanceCold()
-	m.tombstones.follow(m.seal.through)
+	m.tombstones.follow(m.seal.Through)
 	m.endGraves()
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
-	if began := m.period.began; m.period.advance(m.seal.clock, m.settings.SeriesIdleAfter.Milliseconds()) {
+	if began := m.period.began; m.period.advance(m.seal.Clock, m.settings.SeriesIdleAfter.Milliseconds()) {
 		m.db.EndPeriod()
 		m.counts.endPeriod()
+		m.forgetHolds()
 		m.summarizer.endPeriod(began, m.period.began)
 		if a.version == version.V1 {
-			m.elections.EndPeriod(began, m.seal.through)
+			m.elections.EndPeriod(began, m.seal.Through)
 		}
 		m.makeRoom()
 	}
@@ -113,11 +115,11 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.nameLate()
 	a.noteColdChanges()
-	if len(m.changes.pending) == 0 {
+	if len(m.changes.Pending()) == 0 {
 		m.written.Store(written)
 	}
-	m.settling.note(m.changes.pending)
-	m.changes.commit(e.Stamp) // even after an error: a second try will not store those samples again
+	m.settling.Note(m.changes.Pending())
+	m.changes.Commit(e.Stamp) // even after an error: a second try will not store those samples again
 	if err != nil {
 		m.elections.RollBack()
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
@@ -130,7 +132,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	m.showIDs()
 	a.checkAgreement()
 	m.reserveHA()
-	m.fitExemplars()
+	m.fitExtras()
 	// A query node may have read what a recovery has lost, without having heard of it yet.
 	m.timeline.advance(a.header.proposer, e.Recovery != m.recovery)
 	m.leads.advance(e.Lead, e.Index)
@@ -151,7 +153,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 		m.startCheckpoint()
 	}
 	era := m.timeline.reached()
-	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.through
+	a.receipt.Era, a.receipt.InEra, a.receipt.Index, a.receipt.Stamp, a.receipt.Seal = era.ID, era.Entries, e.Index, e.Stamp, m.seal.Through
 	a.receipt.Limits, a.inForce = write.SeriesLimits(activeLimits(m.settings)), m.settings
 	if a.version >= version.V3 {
 		a.receipt.NextSerial = serialOf(m.lineage.last().next)
@@ -206,4 +208,15 @@ func (m *Machine) showIDs() {
 	if old := m.shownIDs.Load(); old == nil || *old != m.lineage.last() {
 		m.shownIDs.Store(new(m.lineage.last()))
 	}
+}
+
+// advanceSeal moves the seal, and all that follows its clock, to an entry.
+func (m *Machine) advanceSeal(e replica.Entry, h header, earliest int64) {
+	if m.seal.IsNew() && h.proposer == m.proposer.Load() { // this process has begun the shard, and is not replaying that
+		m.news.Add(seal.News{ClockTrusted: true})
+	}
+	stood := m.seal.Clock
+	m.seal.Advance(h.version, e, earliest, h.sealNews, m.settings.LateWindow.Milliseconds())
+	m.settling.Advance(e.Stamp)
+	m.uptime.Store(new(m.uptime.Load().Advance(stood, m.seal.Clock)))
 }

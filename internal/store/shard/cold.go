@@ -101,12 +101,12 @@ func setPeriod(c *shardpb.Cold, p *shardpb.ColdPeriod) {
 // advanceCold moves the boundary to an entry, and tells the DB what it may read during that.
 func (a *entryWriter) advanceCold() {
 	c := a.cold.Load()
-	if local := a.settings.LocalRetention; local > 0 && a.version >= version.V4 && a.seal.through != math.MinInt64 {
+	if local := a.settings.LocalRetention; local > 0 && a.version >= version.V4 && a.seal.Through != math.MinInt64 {
 		aged := a.expiry.now() - local.Milliseconds()
 		if c == nil {
 			c = &shardpb.Cold{Before: math.MinInt64, Deleted: a.db.Deleted()}
 		}
-		if before := samples.FloorTo(min(aged, a.seal.through), samples.DayMillis); before > c.Before {
+		if before := samples.FloorTo(min(aged, a.seal.Through), samples.DayMillis); before > c.Before {
 			c = copyOfCold(c)
 			c.Before, c.MovedAt = before, a.index
 			a.cold.Store(c)
@@ -131,7 +131,7 @@ func (a *entryWriter) noteColdChanges() {
 	if c == nil {
 		return
 	}
-	for _, change := range a.changes.pending {
+	for _, change := range a.changes.Pending() {
 		first, last := max(change.MinT, a.expiry.hidden()), min(change.MaxT, c.Before-1)
 		for start := samples.FloorTo(first, samples.PeriodMillis); first <= last && start <= last; start += samples.PeriodMillis {
 			if p := PeriodOf(a.cold.Load(), start); p.WrittenAt != a.index {

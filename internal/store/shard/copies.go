@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/pattern"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -32,23 +33,33 @@ type identities struct {
 // An identity is a hash of a series' labels that all its copies share. It is 0 for a stand-in, which is no series to users.
 type identity uint64
 
-func identityOf(key []byte) identity {
-	if pairs.ParseSource(samples.KeyValue(key, pairs.StoredLabel)).StandIn {
+func identityOf(key []byte) identity { return identityIn(index.SumOf(key, hashLabel)) }
+
+// identityIn takes the sum of hashLabel over a series' labels.
+func identityIn(sum index.Sum) identity {
+	if sum.A&1 != 0 {
 		return 0
 	}
-	var sum xxhash.Digest
-	sum.Reset()
-	for name, value := range index.KeyPairs(key) {
-		if name == model.BucketLabel {
-			value = strings.TrimSuffix(value, ".0")
-		}
-		if name != pairs.StoredLabel {
-			for _, text := range [...]string{name, "\xff", value, "\xff"} {
-				_, _ = sum.WriteString(text)
-			}
-		}
+	return identity(sum.A | 1)
+}
+
+// hashLabel returns a label's part in an identity as A, which is odd only if it marks a stand-in. B tells a tenant, a job and a metric from others.
+func hashLabel(name, value string) (part index.Sum) {
+	switch {
+	case name == pairs.StoredLabel && pairs.ParseSource(value).StandIn:
+		return index.Sum{A: 1}
+	case name == pairs.StoredLabel:
+		return part
+	case name == model.BucketLabel:
+		value = strings.TrimSuffix(value, ".0")
 	}
-	return identity(sum.Sum64() | 1)
+	var hash xxhash.Digest
+	hash.ResetWithSeed(xxhash.Sum64String(name))
+	_, _ = hash.WriteString(value)
+	if part.A = hash.Sum64() << 1; name == model.JobLabel || name == model.MetricNameLabel || name == tenant.StoredLabel {
+		part.B = hash.Sum64()
+	}
+	return part
 }
 
 // has reports whether a series would add nothing to the count. c may be nil.

@@ -19,6 +19,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -254,16 +255,16 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 	defer view.Close()
 	end := view.Generation().Next
 	reply, body, _ := whollyCovered(view, setOf(proposed, end), proposed.MinT, proposed.MaxT, nil) // Only an account refuses.
-	ids, change := setOf(body, end), Change{MinT: math.MaxInt64, MaxT: math.MinInt64, Backfill: true}
+	ids, change := setOf(body, end), changes.Change{MinT: math.MaxInt64, MaxT: math.MinInt64, Backfill: true}
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		first, last, _ := view.Span(id)
-		change.cover(Change{MinT: first, MaxT: last})
+		change.Cover(changes.Change{MinT: first, MaxT: last})
 	}
 	if change.MinT <= change.MaxT {
 		if a.groups.turns != nil { // Without one sender's copy, another's may show at any later time.
 			change.MaxT = math.MaxInt64
 		}
-		a.changes.add(change)
+		a.changes.Add(change)
 	}
 	a.deleted = reply
 	return ids

@@ -21,10 +21,10 @@ func (a *entryWriter) openElections() error {
 		if a.elections.Resize(a.header.room.bytes) {
 			a.lapsed = a.limitedAt
 		}
-	case !a.elections.Empty() && a.seal.through > a.ruling.Book.Upgraded()+2*write.MaxAhead.Milliseconds():
+	case !a.elections.Empty() && a.seal.Through > a.ruling.Book.Upgraded()+2*write.MaxAhead.Milliseconds():
 		a.elections = elections.New() // All that version 1 stored is sealed.
 	}
-	a.electing = elections.Entry{State: &a.elections, Shard: electorate{a}, Index: a.index, Stamp: a.stamp, Seal: a.seal.through, Backfill: a.Backfill, Cramped: a.header.cramped}
+	a.electing = elections.Entry{State: &a.elections, Shard: electorate{a}, Index: a.index, Stamp: a.stamp, Seal: a.seal.Through, Backfill: a.Backfill, Cramped: a.header.cramped}
 	return a.electing.SettleEndings()
 }
 
@@ -65,7 +65,7 @@ func (a electorate) MetLimit() { a.limitedAt = a.stamp }
 func (a electorate) End(id samples.ID, t int64) error {
 	result, err := a.db.Append(id, t, math.Float64frombits(value.StaleNaN))
 	if err == nil && result == samples.Stored {
-		a.changes.note(t, false)
+		a.changes.Note(t, false)
 	}
 	return err
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -20,8 +21,8 @@ type header struct {
 	version version.Cluster // the entry is applied by this version's rules, whichever build applies it
 	kind    entryKind
 	write.Origin
-	offered settings.Settings // the newest that the leader knew of
-	sealNews
+	offered  settings.Settings // the newest that the leader knew of
+	sealNews seal.News
 	proposer uint64    // see timeline
 	room               // the leader's, for the state of HA groups
 	ids      numbering // that the entry's ids are in
@@ -42,9 +43,9 @@ func (h header) encode(e *wire.Encoder) {
 		Backfill:     h.Backfill,
 		Again:        h.Again,
 		After:        h.After,
-		Writable:     h.writable,
-		TurnedAway:   h.turnedAway,
-		ClockTrusted: h.clockTrusted,
+		Writable:     h.sealNews.Writable,
+		TurnedAway:   h.sealNews.TurnedAway,
+		ClockTrusted: h.sealNews.ClockTrusted,
 		RoomBytes:    h.room.bytes,
 		Cramped:      h.room.cramped,
 		Proposer:     h.proposer,
@@ -56,6 +57,7 @@ func (h header) encode(e *wire.Encoder) {
 		Exemplars:    h.Exemplars,
 		Pulses:       h.Pulses,
 		Placement:    h.Placement,
+		Relabelled:   h.Relabelled,
 		Findings:     h.findings,
 		Handover:     h.handover,
 		Confirmed:    h.leaderConfirmed,
@@ -85,9 +87,9 @@ func decodeHeader(d *wire.Decoder) header {
 	return header{
 		version:  v,
 		kind:     k,
-		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses, Exemplars: p.Exemplars, Placement: p.Placement},
+		Origin:   write.Origin{Backfill: p.Backfill, Again: p.Again, After: p.After, Range: rangeOf(p.Range), Pulses: p.Pulses, Exemplars: p.Exemplars, Placement: p.Placement, Relabelled: p.Relabelled},
 		offered:  offered,
-		sealNews: sealNews{p.Writable, p.TurnedAway, p.ClockTrusted},
+		sealNews: seal.News{Writable: p.Writable, TurnedAway: p.TurnedAway, ClockTrusted: p.ClockTrusted},
 		proposer: p.Proposer,
 		room:     room{p.RoomBytes, p.Cramped},
 		ids:      numberingOf(p.Ids),

@@ -60,18 +60,18 @@ func (m *Machine) exemplarLimit() int64 {
 	return limit
 }
 
-// fitExemplars trims the ring to its limit, which may have changed, and reserves its memory.
-func (m *Machine) fitExemplars() {
+// fitExtras trims the ring to its limit, which may have changed, and reserves its memory and that of the holds.
+func (m *Machine) fitExtras() {
 	const copies = 2 // Checkpoints have it too.
 	if m.exemplars.Bytes() > 0 {
 		m.exemplars.Trim(m.exemplarLimit())
 	}
-	switch more := copies*m.exemplars.Bytes() - m.exemplarBytes; {
+	switch more := copies*m.exemplars.Bytes() + holdBytes*int64(len(m.holds.byID)) - m.extraBytes; {
 	case more < 0:
-		m.config.ExemplarMemory.Release(-more)
-		m.exemplarBytes += more
-	case more > 0 && m.config.ExemplarMemory.Reserve(more): // or else a later entry does, so that a busy moment costs no exemplar
-		m.exemplarBytes += more
+		m.config.Extras.Release(-more)
+		m.extraBytes += more
+	case more > 0 && m.config.Extras.Reserve(more): // or else a later entry does, so that a busy moment costs no exemplar
+		m.extraBytes += more
 	}
 }
 

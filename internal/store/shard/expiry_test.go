@@ -160,12 +160,12 @@ func TestShorterLateWindowEndsAStallSooner(t *testing.T) {
 	l.wait(5 * second)
 	l.change(func(s *settings.Settings) { s.LateWindow = 30 * time.Second })
 	l.wait(140 * second)
-	require.Equal(t, l.now-30*second, l.seal.through)
+	require.Equal(t, l.now-30*second, l.seal.Through)
 
 	l.change(func(s *settings.Settings) { s.LateWindow = time.Hour })
-	sealed := l.seal.through
+	sealed := l.seal.Through
 	l.wait(minute)
-	require.Equal(t, sealed, l.seal.through)
+	require.Equal(t, sealed, l.seal.Through)
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}}, l.write(float("a", sealed, 1)), "a longer window opens nothing that was sealed")
 }
 

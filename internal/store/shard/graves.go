@@ -71,7 +71,7 @@ func (f *fence) gravesWith(keeps func(key placement.ID, until int64, hash topolo
 
 // endGraves drops those that the seal has passed.
 func (m *Machine) endGraves() {
-	if f, seal := &m.fence, m.seal.through; f.firstGraveEnds <= seal {
+	if f, seal := &m.fence, m.seal.Through; f.firstGraveEnds <= seal {
 		m.noteEnding()
 		f.setGraves(f.gravesWith(func(_ placement.ID, until int64, _ topology.Hash) bool { return until > seal }))
 	}
@@ -106,7 +106,7 @@ func (a *entryWriter) digGraves(ids *index.Set) {
 	var key []byte
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		_, last, _ := view.Span(id)
-		if last+sealLagMillis <= a.seal.through {
+		if last+sealLagMillis <= a.seal.Through {
 			continue
 		}
 		key = view.AppendKey(key[:0], id)

@@ -27,7 +27,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -48,8 +50,8 @@ type Config struct {
 	Purges        chan struct{} // see samples.Options
 	Cache         *mapped.Cache // see samples.Options
 	HA            *budget.Share // the memory for the state of HA groups
-	// ExemplarMemory is charged for the exemplars, which are limited to an eighth of HeadBytes.
-	ExemplarMemory *budget.Share
+	// Extras is charged for the exemplars, which are limited to an eighth of HeadBytes, and for the holds on relabelled series.
+	Extras *budget.Share
 	// IndexCache may be nil. It returns the cache for the tables by which a leader finds kin.
 	IndexCache func() *index.Cache
 	Logger     *slog.Logger
@@ -74,8 +76,8 @@ type Machine struct {
 	owned     Hashes
 	expiry    expiry
 	shorter   shorter
-	seal      seal
-	settling  settling
+	seal      seal.Seal
+	settling  seal.Settling
 	period    period
 	limiter   limiter
 	fence     fence
@@ -85,12 +87,12 @@ type Machine struct {
 	recovery  uint64 // that of the last replica.Entry
 	timeline  timeline
 	leads     leads
-	changes   changeLog
+	changes   changes.Log
 	written   atomic.Uint64 // see Replica.Written
 	groups    haGroups
-	reachBack atomic.Pointer[reach] // follows groups
-	ruling    server.State          // of cluster versions 2 and 3
-	elections elections.State       // of cluster version 1
+	reachBack atomic.Pointer[changes.Reach] // follows groups
+	ruling    server.State                  // of cluster versions 2 and 3
+	elections elections.State               // of cluster version 1
 	lineage   lineage
 	hashes    [keptHashes]applyHash // of the last entries, each at its index modulo the length
 
@@ -100,7 +102,7 @@ type Machine struct {
 	shownPolicy atomic.Pointer[Policy]     // follows settings and expiry in the same way
 	shownIDs    atomic.Pointer[numbering]  // and this follows lineage
 	wallOffset  atomic.Int64               // how far the wall clocks were ahead of the last entry's stamp
-	news        heardNews                  // an input to the next entry, and no part of the state
+	news        seal.Heard                 // an input to the next entry, and no part of the state
 	room        atomic.Pointer[room]       // likewise
 	proposer    atomic.Uint64              // likewise; see timeline
 	reserved    int64                      // of config.HA
@@ -112,8 +114,9 @@ type Machine struct {
 
 	summarizer summarizer
 
-	exemplars     exemplars.Ring
-	exemplarBytes int64 // reserved of config.ExemplarMemory
+	holds      holdTable
+	exemplars  exemplars.Ring
+	extraBytes int64 // reserved of config.Extras
 
 	ruleGroups   atomic.Pointer[rulestore.State] // nil but in the deciding shard
 	table        atomic.Pointer[placement.Table]
@@ -154,8 +157,8 @@ func (m *Machine) Close() error {
 	m.awaitFlush()
 	m.config.HA.Release(m.reserved)
 	m.reserved = 0
-	m.config.ExemplarMemory.Release(m.exemplarBytes)
-	m.exemplarBytes = 0
+	m.config.Extras.Release(m.extraBytes)
+	m.extraBytes = 0
 	return m.db.Close()
 }
 

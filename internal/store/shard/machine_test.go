@@ -24,6 +24,16 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
+)
+
+const (
+	epoch  = int64(1_800_000_000_000)
+	second = int64(1000)
+	minute = 60 * second
+	hour   = 60 * minute
+	tick   = second / 2
 )
 
 var testLimits = settings.Settings{Version: 1, LateWindow: settings.MinLateWindow, Retention: 48 * time.Hour, SeriesIdleAfter: time.Minute}
@@ -70,7 +80,7 @@ func (l *leader) commit(data []byte) outcome {
 func (l *leader) wait(duration int64) {
 	for end := l.now + duration; l.now < end; {
 		l.now += second
-		l.news.add(sealNews{writable: l.now, clockTrusted: true})
+		l.news.Add(seal.News{Writable: l.now, ClockTrusted: true})
 		l.commit(l.Tick())
 	}
 }
@@ -187,7 +197,7 @@ func TestResendIsAcceptedBehindTheSeal(t *testing.T) {
 	require.Empty(t, l.commit(unknownSeries).receipt.Refusals)
 	require.Equal(t, []write.Refusal{{Record: 0, Reason: write.Sealed}, {Record: 1, Reason: write.Sealed}, {Record: 2, Reason: write.Sealed}}, l.write(float("a", epoch, 2), float("a", epoch+1, 1), buckets("h", epoch, 2)))
 	require.Equal(t, stored, contents(t, l.Machine))
-	require.Empty(t, l.changes.since(epoch+1), "nothing has changed, so no cache needs to hear of it")
+	require.Empty(t, l.changes.Since(epoch+1), "nothing has changed, so no cache needs to hear of it")
 }
 
 // The leader prepares an entry, and it commits only after the seal has passed its samples.
@@ -243,7 +253,7 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	oldest := epoch - 48*hour
 	require.Equal(t, []write.Refusal{{Record: 1, Reason: write.Expired}, {Record: 2, Reason: write.Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
 	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
-	require.Equal(t, []Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.kept)
+	require.Equal(t, []changes.Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.Since(0))
 }
 
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {
@@ -423,7 +433,7 @@ func TestCachesHearOfABackfillThatRepeatsAWrite(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.write(float("a", epoch, 1))
 	l.backfill(float("a", epoch, 1))
-	require.Contains(t, l.changes.since(epoch), Change{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
+	require.Contains(t, l.changes.Since(epoch), changes.Change{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
 }
 
 // The entry's second try finds its first samples stored, and so does not note them.
@@ -440,8 +450,8 @@ func TestCachesHearOfAnEntryThatFailedHalfway(t *testing.T) {
 }
 
 func requireWritten(t *testing.T, m *Machine, since, at int64) {
-	changes := m.changes.since(since)
-	require.True(t, slices.ContainsFunc(changes, func(w Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, changes)
+	listed := m.changes.Since(since)
+	require.True(t, slices.ContainsFunc(listed, func(w changes.Change) bool { return w.MinT <= at && at <= w.MaxT }), "%d is not in %v", at, listed)
 }
 
 // Apply searches only the series that are newer than what the entry's author knew.

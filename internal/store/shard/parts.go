@@ -8,6 +8,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -32,7 +33,7 @@ type part interface {
 var parts = []part{
 	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, shorterPart{}, lapsePart{}, lineagePart{},
 	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, tablePart{},
-	tombstonesPart{}, fencePart{}, exemplarsPart{}, coldPart{}, deletionPart{},
+	tombstonesPart{}, fencePart{}, exemplarsPart{}, holdsPart{}, coldPart{}, deletionPart{},
 }
 
 // A part embeds these to say that an operation leaves it as it is.
@@ -83,16 +84,16 @@ type timePart struct {
 }
 
 func (timePart) reset(m *Machine) {
-	m.stamp, m.seal, m.settling, m.expiry, m.period = 0, newSeal(), settling{}, newExpiry(), period{}
+	m.stamp, m.seal, m.settling, m.expiry, m.period = 0, seal.New(), seal.Settling{}, newExpiry(), period{}
 }
 
 func (timePart) save(m *Machine, s *shardpb.State) {
-	s.Stamp, s.Seal, s.Settling, s.Expiry = m.stamp, m.seal.proto(), m.settling.proto(), m.expiry.proto()
+	s.Stamp, s.Seal, s.Settling, s.Expiry = m.stamp, m.seal.Proto(), m.settling.Proto(), m.expiry.proto()
 	s.Period = &shardpb.Period{Began: m.period.began, Last: m.period.last, Elapsed: m.period.elapsed}
 }
 
 func (timePart) load(m *Machine, s *shardpb.State) error {
-	m.stamp, m.seal, m.settling, m.expiry = s.Stamp, sealOf(s.Seal), settlingOf(s.Settling), expiryOf(s.Expiry)
+	m.stamp, m.seal, m.settling, m.expiry = s.Stamp, seal.Of(s.Seal), seal.SettlingOf(s.Settling), expiryOf(s.Expiry)
 	m.period = period{began: s.Period.GetBegan(), last: s.Period.GetLast(), elapsed: s.Period.GetElapsed()}
 	return nil
 }
@@ -186,11 +187,11 @@ func (lineagePart) load(m *Machine, s *shardpb.State) (err error) {
 // changesPart has labels of late series. They only spare caches some work, so all of them go together.
 type changesPart struct{ outlivesBackups }
 
-func (changesPart) reset(m *Machine)                  { m.changes.reset(nil, 0) }
-func (changesPart) save(m *Machine, s *shardpb.State) { s.Changes = m.changes.proto() }
+func (changesPart) reset(m *Machine)                  { m.changes.Reset(nil, 0) }
+func (changesPart) save(m *Machine, s *shardpb.State) { s.Changes = m.changes.Proto() }
 
 func (changesPart) load(m *Machine, s *shardpb.State) error {
-	m.changes.set(s.Changes)
+	m.changes.Set(s.Changes)
 	return nil
 }
 
@@ -200,8 +201,8 @@ func (changesPart) bequeath(_ *Machine, s *shardpb.State, _ topology.Birth) {
 	}
 }
 
-func (changesPart) shed(m *Machine, _ topology.Birth)  { m.changes.forgetLabels() }
-func (changesPart) erase(a *entryWriter, _ *index.Set) { a.changes.forgetLabels() }
+func (changesPart) shed(m *Machine, _ topology.Birth)  { m.changes.ForgetLabels() }
+func (changesPart) erase(a *entryWriter, _ *index.Set) { a.changes.ForgetLabels() }
 
 type electionsPart struct {
 	sameInBothHalves

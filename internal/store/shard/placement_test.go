@@ -38,6 +38,7 @@ type writer struct {
 	row    *placement.Row
 	asked  int // generations that have said no
 	to     *topology.Hash
+	newest topology.Range // of the newest window's shard when it began to ask. What it is told holds until that splits, as a route.Permit does.
 }
 
 func (r *ring) owner(place topology.Hash) *leader {
@@ -47,6 +48,9 @@ func (r *ring) owner(place topology.Hash) *leader {
 // step reports whether the writer is done.
 func (r *ring) step(w *writer) bool {
 	hash := samples.PlacedOf(w.record.Labels).Hash
+	if newest := r.owner(w.row.Newest().Place(hash)).owned.Range; newest != w.newest {
+		*w = writer{record: w.record, row: w.row, newest: newest}
+	}
 	place := w.row.Windows[w.asked].Place(hash)
 	if w.to == nil && w.asked < w.row.Generations()-1 {
 		switch answer := r.owner(place).ask(0, w.row, w.record); {
@@ -85,9 +89,9 @@ func (r *ring) delete(name string) {
 			l.delete(name)
 		}
 	}
-	for key, times := range r.stored {
+	for _, key := range slices.Sorted(maps.Keys(r.stored)) {
 		if samples.KeyValue([]byte(key), "__name__") == name {
-			r.deleted = append(r.deleted, write.Record{Labels: []byte(key), T: slices.Max(times), F: 1})
+			r.deleted = append(r.deleted, write.Record{Labels: []byte(key), T: slices.Max(r.stored[key]), F: 1})
 			delete(r.stored, key)
 		}
 	}

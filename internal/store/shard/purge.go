@@ -19,7 +19,7 @@ func (r *Replica) Purge(ctx context.Context, hashes topology.Range) (*deletion.R
 // beginPurge leaves the last deletion's stamp, since no write or answer is affected.
 func (a *entryWriter) beginPurge() {
 	a.awaitFlush()
-	a.changes.forgetLabels()
+	a.changes.ForgetLabels()
 	exemplarsPart{}.erase(a, setOf(nil, 0))
 	a.purgeCold()
 	a.db.Erase(setOf(nil, 0))

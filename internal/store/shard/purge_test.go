@@ -21,7 +21,7 @@ func TestASplitOfVersion2IsPurgedWhenItIsLoaded(t *testing.T) {
 	limits.LateWindow = time.Hour
 	l := newParent(t, limits)
 	require.Empty(t, l.commit(l.entryFor(allHashes, float("s3cret", epoch-10*minute, 1))).receipt.Refusals)
-	changes := l.changes.proto()
+	changes := l.changes.Proto()
 	child := l.split()
 	require.NotContains(t, string(l.encodeState())+string(child.encodeState()), "s3cret")
 

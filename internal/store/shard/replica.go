@@ -17,6 +17,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
+	"github.com/fanoutdb/fanout/internal/store/shard/seal"
 )
 
 // A Replica is a shard as a store uses it: the Raft group and its machine together.
@@ -107,12 +109,12 @@ func (r *Replica) WaitApplied(ctx context.Context, index uint64) error {
 // ChangesSince covers every sample added by an entry stamped stamp or later, up
 // to the safe time of any Status taken before the call. If the replica no longer
 // remembers that far back, one change covers all of time.
-func (r *Replica) ChangesSince(stamp int64) []Change { return r.machine.changesSince(stamp) }
+func (r *Replica) ChangesSince(stamp int64) []changes.Change { return r.machine.changesSince(stamp) }
 
-func (m *Machine) changesSince(stamp int64) []Change {
-	changes, reach := m.changes.since(stamp), m.reachBack.Load()
+func (m *Machine) changesSince(stamp int64) []changes.Change {
+	changes, reach := m.changes.Since(stamp), m.reachBack.Load()
 	for i, c := range changes {
-		changes[i] = reach.widen(c)
+		changes[i] = reach.Widen(c)
 	}
 	return changes
 }
@@ -137,11 +139,11 @@ func (r *Replica) HearWrites(w feed.Writes) {
 		reading = max(reading, shown.stamp)
 	}
 	trusted := serving && r.group.Now() <= reading+feed.ClockSlack.Milliseconds()
-	r.machine.news.add(sealNews{w.Writable, w.TurnedAway, trusted})
+	r.machine.news.Add(seal.News{Writable: w.Writable, TurnedAway: w.TurnedAway, ClockTrusted: trusted})
 }
 
 // ClockTrusted is false while the seal waits for the first timely write after a restart of the whole cluster.
-func (r *Replica) ClockTrusted() bool { return r.machine.news.get().clockTrusted }
+func (r *Replica) ClockTrusted() bool { return r.machine.news.Get().ClockTrusted }
 
 // Write commits a batch of records that name their series by digest or by labels.
 // After an error, some or all of them may still be stored.
@@ -149,7 +151,7 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
 		return write.Receipt{Moved: true}, nil
 	}
-	if len(origin.Pulses) > 0 || origin.Exemplars != nil || origin.Placement != nil {
+	if len(origin.Pulses) > 0 || origin.Exemplars != nil || origin.Placement != nil || origin.Relabelled != nil {
 		if err := r.checkV4(); err != nil {
 			return write.Receipt{}, err
 		}
@@ -206,7 +208,7 @@ var errReplaced = errors.New("the replica's samples were replaced during the wri
 //
 // If the shard lacks some of the batch's digests, prepare returns the numbers of those records, and no entry.
 func (m *Machine) prepare(batch []byte, origin write.Origin) (entry []byte, unknown []int, err error) {
-	if err := exemplars.Check(origin.Exemplars, isDigest); err != nil {
+	if err := errors.Join(exemplars.Check(origin.Exemplars, isDigest), origin.Relabelled.Check()); err != nil {
 		return nil, nil, err
 	}
 	h := m.header(origin)

@@ -11,8 +11,8 @@ func (a *entryWriter) applyRow(row *write.Row) error {
 	t, ids, values, admitted := row.T, row.IDs, row.Values, a.admitsAny(row.T)
 	for len(ids) > 0 {
 		n := 0
-		if admitted {
-			n = a.db.AppendRow(t, ids, values)
+		if plain := a.unheld(ids); admitted && len(plain) > 0 {
+			n = a.db.AppendRow(t, plain, values[:len(plain)])
 		}
 		if n > 0 {
 			a.key, a.id, a.records = nil, ids[n-1], a.records+n
@@ -33,6 +33,6 @@ func (a *entryWriter) applyRow(row *write.Row) error {
 
 // admitsAny reports whether admit would hand a sample of any series at this time to store. A backfill makes few series active, so it is left out.
 func (a *entryWriter) admitsAny(t int64) bool {
-	return t <= min(a.stamp, a.After)+a.maxAhead && t >= max(a.expiry.oldest(a.settings), a.shorter.refused.Latest()) && t > max(a.seal.through, a.tombstones.all.last) &&
+	return t <= min(a.stamp, a.After)+a.maxAhead && t >= max(a.expiry.oldest(a.settings), a.shorter.refused.Latest()) && t > max(a.seal.Through, a.tombstones.all.last) &&
 		a.After > a.lapsed && len(a.barred) == 0 && !a.Backfill
 }

@@ -89,8 +89,8 @@ func (a *entryWriter) advanceHA() error {
 	if a.version >= version.V2 {
 		elected, _ := a.elections.Memory()
 		a.ruling.Book.Advance(ha.Now{
-			Version: a.version, Stamp: a.stamp, Writable: a.header.writable, Room: a.header.room.bytes - elected,
-			Oldest: a.expiry.oldest(a.settings), Seal: a.seal.through, Newest: a.stamp + a.maxAhead,
+			Version: a.version, Stamp: a.stamp, Writable: a.header.sealNews.Writable, Room: a.header.room.bytes - elected,
+			Oldest: a.expiry.oldest(a.settings), Seal: a.seal.Through, Newest: a.stamp + a.maxAhead,
 		})
 	}
 	return a.openElections()
@@ -141,7 +141,7 @@ type ungroupedPart struct {
 
 func (ungroupedPart) reset(m *Machine) { m.ruling.Ungrouped.Load(nil) }
 func (ungroupedPart) save(m *Machine, s *shardpb.State) {
-	s.Ungrouped = m.ruling.Ungrouped.Save(m.seal.through)
+	s.Ungrouped = m.ruling.Ungrouped.Save(m.seal.Through)
 }
 
 func (ungroupedPart) load(m *Machine, s *shardpb.State) error {

@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 )
 
 // SeedPlacement tells the files that a samples.Builder has finished at Founding by which settings and table their series were placed.
@@ -52,7 +53,7 @@ func (m *Machine) founded(offered settings.Settings) settings.Settings {
 // SeedGroups gives a seeded shard, whose series are copies, the turns of their groups. Those are of no tenant.
 func SeedGroups(dir string, owner Owner, owned topology.Range, ledgers map[pairs.Group]*pairs.Ledger, turns *samples.Turns) error {
 	return editState(dir, Config{Owner: owner, FirstRange: owned}, func(m *Machine) {
-		m.reachBack.Store(&reach{floor: math.MinInt64 + pairs.Hindsight})
+		m.reachBack.Store(&changes.Reach{Floor: math.MinInt64 + pairs.Hindsight})
 		m.groups.turns = turns
 		for id, ledger := range ledgers {
 			m.groups.add(id, &haGroup{Ledger: *ledger, tenant: xxhash.Sum64String("")})

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"math"
-	"sort"
 
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -31,7 +30,7 @@ func (a *entryWriter) applySequence(s *write.Sequence) (err error) {
 		sum = sumWith(sum, 0, t, math.Float64bits(values[i]))
 	}
 	a.sampleSum, a.records, a.stored = sum, a.records+len(times), a.stored+len(times)
-	a.changes.noteBackfilled(times)
+	a.changes.NoteBackfilled(times)
 	return nil
 }
 
@@ -39,16 +38,5 @@ func (a *entryWriter) applySequence(s *write.Sequence) (err error) {
 // that would do nothing for them but append them and note the change.
 func (a *entryWriter) admitsHistory(first, last int64) bool {
 	return last <= min(a.stamp, a.After)+a.maxAhead && first >= a.expiry.oldest(a.settings) && !a.hasExpired(first) && a.After > a.lapsed && len(a.barred) == 0 &&
-		!a.activates(last) && (a.stamp > a.sweepsUntil || last+ha.Lookback < a.seal.through)
-}
-
-// noteBackfilled is note for each of some ascending times.
-func (l *changeLog) noteBackfilled(times []int64) {
-	cellOf := func(t int64) int64 { return Change{MinT: t, Backfill: true}.cell() }
-	for len(times) > 0 {
-		n := sort.Search(len(times), func(i int) bool { return cellOf(times[i]) != cellOf(times[0]) })
-		l.note(times[0], true)
-		l.note(times[n-1], true)
-		times = times[n:]
-	}
+		!a.activates(last) && (a.stamp > a.sweepsUntil || last+ha.Lookback < a.seal.Through)
 }

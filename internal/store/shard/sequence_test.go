@@ -34,7 +34,7 @@ func TestSequencesAreAppliedAsTheirRecordsWouldBe(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, want, got, "entry %d", e.Index)
 				require.Equal(t, twin.shownHash.Load(), again.shownHash.Load())
-				require.Equal(t, twin.changes.kept, again.changes.kept)
+				require.Equal(t, twin.changes.Since(0), again.changes.Since(0))
 				require.Equal(t, twin.db.Stats().ActiveSeries, again.db.Stats().ActiveSeries)
 				if stored += got.(outcome).stored; random.IntN(60) == 0 {
 					checkpoint(t, again)

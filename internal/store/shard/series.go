@@ -84,6 +84,9 @@ type limiter struct {
 	changed bool                        // since the last publish
 	// hasCopies has the tally of active series count each only once: see identities.
 	hasCopies bool
+	// atMost, unless it is 0, is what the last such tally had counted, and all copies that have become active since.
+	// It outlasts the period, so that a pair which is far from its limits is seldom counted.
+	atMost int64
 
 	usage atomic.Pointer[[]Usage]
 	full  [samples.Populations]fullScopes
@@ -97,20 +100,29 @@ func (l *limiter) reset(p samples.Population, s settings.Settings) {
 
 // tally returns the counts of a population, or nil if its limits are distant.
 func (l *limiter) tally(p samples.Population) *tally {
-	if l.tallies[p] == nil && !l.limits[p].distant(l.db.Count(p)) {
-		l.tallies[p] = new(tally)
-		if l.hasCopies && p == samples.ActiveSeries {
-			l.tallies[p].identities = &identities{counted: map[identity]struct{}{}}
+	if l.tallies[p] != nil || l.limits[p].distant(l.total(p)) {
+		return l.tallies[p]
+	}
+	t := new(tally)
+	if l.tallies[p] = t; l.hasCopies && p == samples.ActiveSeries {
+		t.identities = &identities{counted: map[identity]struct{}{}}
+	}
+	l.count(t, l.db.Members(p), 1)
+	// Copies may only have made the limits seem near. A tally would then refuse nothing. The margin keeps the next count far off.
+	if t.identities != nil {
+		if l.atMost = max(l.total(p), 1); l.limits[p].distant(l.atMost + l.atMost/4) {
+			l.tallies[p] = nil
 		}
-		l.count(l.tallies[p], l.db.Members(p), 1)
 	}
 	return l.tallies[p]
 }
 
-// total returns the size of a population, as its limits count it. While those are distant, it counts every copy.
+// total returns the size of a population, as its limits count it. While those are distant, it may count every copy.
 func (l *limiter) total(p samples.Population) int64 {
 	if t := l.tallies[p]; t != nil && t.identities != nil {
 		return l.db.Count(p) - t.identities.repeats
+	} else if p == samples.ActiveSeries && l.atMost > 0 {
+		return min(l.db.Count(p), l.atMost)
 	}
 	return l.db.Count(p)
 }
@@ -139,23 +151,30 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 		}
 		clear(gathered)
 	}
-	var key []byte
-	for id := range ids {
-		const mostGathered = 1024
-		if t.identities != nil {
-			if key = names.AppendKey(key[:0], id); !t.identities.add(identityOf(key)) {
-				continue
-			}
+	groupOf := func(id samples.ID) (key uint64, counts bool) {
+		return jobMetricOf(id).hashes[write.JobMetricScope], true
+	}
+	if t.identities != nil {
+		sumOf := names.Sums(hashLabel)
+		groupOf = func(id samples.ID) (uint64, bool) {
+			sum := sumOf(id)
+			return sum.B, t.identities.add(identityIn(sum))
 		}
-		o := jobMetricOf(id)
-		if g := gathered[o.hashes[write.JobMetricScope]]; g != nil {
+	}
+	for id := range ids {
+		const mostGathered = 8192
+		key, counts := groupOf(id)
+		if !counts {
+			continue
+		}
+		if g := gathered[key]; g != nil {
 			g.series += sign
 			continue
 		}
 		if len(gathered) == mostGathered {
 			flush()
 		}
-		gathered[o.hashes[write.JobMetricScope]] = &group{o, sign}
+		gathered[key] = &group{jobMetricOf(id), sign}
 	}
 	flush()
 }
@@ -204,6 +223,9 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 
 // added notes that a series has joined a population.
 func (l *limiter) added(p samples.Population, o jobMetric) {
+	if p == samples.ActiveSeries && l.atMost > 0 {
+		l.atMost++
+	}
 	if l.changed = true; l.tallies[p] != nil && l.tallies[p].identities.add(o.identity) {
 		l.tallies[p].add(o, 1)
 	}

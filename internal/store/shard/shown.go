@@ -31,7 +31,7 @@ func (m *Machine) lastEntry(clockTrusted bool) *shownEntry {
 	return &shownEntry{
 		index: m.applied, stamp: m.stamp, recovery: m.recovery, owned: m.owned, clockTrusted: clockTrusted,
 		stage: stage, usesRows: m.usesRows(), closed: stage != Settled && m.usesRows(), confirmed: m.heardConfirmed,
-		seal: m.seal.through, final: reach.final(m.seal.through), settled: reach.final(m.settling.settled(m.seal.through)),
+		seal: m.seal.Through, final: reach.Final(m.seal.Through), settled: reach.Final(m.settling.Settled(m.seal.Through)),
 	}
 }
 

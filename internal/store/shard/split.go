@@ -125,7 +125,7 @@ func (m *Machine) Bear(s replica.Split, heir replica.Machine) error {
 func (m *Machine) carryOnFrom(parent *Machine) {
 	m.servedWithoutRows.Store(parent.servedWithoutRows.Load())
 	m.confirmed.Store(parent.confirmed.Load())
-	m.news.add(parent.news.get())
+	m.news.Add(parent.news.Get())
 	m.uptime.Store(parent.uptime.Load())
 	m.written.Store(parent.written.Load())
 	m.wallOffset.Store(parent.wallOffset.Load())

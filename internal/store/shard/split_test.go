@@ -104,7 +104,7 @@ func TestASplitLosesAndDoublesNothingWhereverItIsCutShort(t *testing.T) {
 				status := l.status(replica.Status{Serving: true})
 				require.Equal(t, Hashes{own, births}, status.Hashes)
 				require.Equal(t, s.Index, status.Applied)
-				require.Equal(t, parent.seal.through, status.Seal)
+				require.Equal(t, parent.seal.Through, status.Seal)
 				require.Equal(t, parent.timeline.get(), l.timeline.get())
 				for p := range samples.Populations {
 					require.EqualValues(t, len(podsIn(own, 0, 200, 0)), l.db.Count(p))

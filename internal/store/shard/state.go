@@ -59,7 +59,7 @@ func (m *Machine) load() (err error) {
 		return fmt.Errorf("checkpoint in %s: %w", m.config.Dir, err)
 	}
 	m.db.Expire(m.expiry.hidden(), m.deletedBefore())
-	m.uptime.Store(&feed.Uptime{Through: m.seal.clock})
+	m.uptime.Store(&feed.Uptime{Through: m.seal.Clock})
 	m.written.Store(m.applied)
 	m.heardConfirmed = false
 	m.showEntry(false)
@@ -73,6 +73,7 @@ func (m *Machine) load() (err error) {
 
 // recount drops all that is derived from which series and HA groups the shard has.
 func (m *Machine) recount() {
+	m.limiter.atMost = 0
 	for p := range samples.Populations {
 		m.limiter.reset(p, m.settings)
 	}

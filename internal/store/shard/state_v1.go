@@ -4,6 +4,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/elections"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
@@ -45,7 +46,7 @@ func decodeStateV1(d *wire.Decoder) *shardpb.State {
 	for range d.Count() {
 		minT := d.Varint()
 		s.Changes.Kept = append(s.Changes.Kept, &shardpb.Change{
-			MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool(), Lateness: uint32(d.Byte()), Shared: labelsProto(d.Labels()),
+			MinT: minT, MaxT: minT + d.Varint(), Stamp: minT + d.Varint(), Backfill: d.Bool(), Lateness: uint32(d.Byte()), Shared: changes.LabelsProto(d.Labels()),
 		})
 	}
 	s.Changes.Forgotten = d.Varint()

@@ -92,7 +92,7 @@ func (s *summarizer) listens() bool { return s.keys != nil || s.review != nil }
 
 // openSpan has all that remote write can still store.
 func (m *Machine) openSpan() summary.Span {
-	return summary.Span{MinT: m.seal.through, MaxT: math.MaxInt64}
+	return summary.Span{MinT: m.seal.Through, MaxT: math.MaxInt64}
 }
 
 // summarizeActive is called before the current record's series becomes active.

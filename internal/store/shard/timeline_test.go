@@ -82,7 +82,7 @@ func TestSoDoesARestoreAndItReadsNoClock(t *testing.T) {
 	defer restored.Close()
 	restored.wait(second)
 	require.False(t, restored.timeline.get().Reaches(heard.End()))
-	require.Empty(t, restored.changes.since(l.now), "or no cache could be used until that stamp")
+	require.Empty(t, restored.changes.Since(l.now), "or no cache could be used until that stamp")
 }
 
 func TestASnapshotDoesNotReplaceEntriesThatItLacks(t *testing.T) {

@@ -184,12 +184,12 @@ func (tombstonesPart) erase(a *entryWriter, ids *index.Set) {
 	ts, view, names := &a.tombstones, a.db.View(), a.db.Names()
 	defer view.Close()
 	defer names.Close()
-	ts.dropThrough(a.seal.through)
+	ts.dropThrough(a.seal.Through)
 	jobMetricOf, next := jobMetricsIn(names), view.Generation().Next
 	var key []byte
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		_, last, _ := view.Span(id)
-		if last <= a.seal.through {
+		if last <= a.seal.Through {
 			continue
 		}
 		t := tombstone{last, next}

@@ -80,7 +80,7 @@ func TestRemoteWriteIsRefusedUpToADeletedSeriesLastSample(t *testing.T) {
 				switch got := l.verdict(sampleOf(at, name)); {
 				case stored[name][at]:
 					require.Equal(t, write.Accepted, got, "seed %d: a duplicate", seed)
-				case at <= l.seal.through:
+				case at <= l.seal.Through:
 					require.Equal(t, write.Sealed, got, "seed %d", seed)
 					continue
 				case at <= deletedThrough[name]:

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -104,7 +105,7 @@ func (a *entryWriter) takePulses() {
 		times := slices.DeleteFunc(p.Times(), func(t int64) bool {
 			early := t > a.stamp+a.maxAhead
 			a.receipt.LacksPulses = a.receipt.LacksPulses || early
-			return early || t < pairs.Pulse(a.seal.through+1)
+			return early || t < pairs.Pulse(a.seal.Through+1)
 		})
 		if len(times) == 0 {
 			continue
@@ -119,7 +120,7 @@ func (a *entryWriter) takePulses() {
 		}
 		if from, differ := group.Add(sender, times...); differ {
 			changed = append(changed, id)
-			a.changes.add(Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
+			a.changes.Add(changes.Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
 		}
 		g.weigh(group)
 	}
@@ -171,8 +172,8 @@ func withNames(names []string, of labels.Labels) []string {
 
 // beginCopies comes before the shard's first pulse and its first copy.
 func (a *entryWriter) beginCopies() {
-	a.reachBack.Store(&reach{floor: a.seal.through})
-	a.groups.horizon, a.groups.tidiedAt = pairs.Horizon(a.seal.through), a.seal.through
+	a.reachBack.Store(&changes.Reach{Floor: a.seal.Through})
+	a.groups.horizon, a.groups.tidiedAt = pairs.Horizon(a.seal.Through), a.seal.Through
 	a.groups.turns = &samples.Turns{Horizon: a.groups.horizon}
 	a.db.SetTurns(a.groups.turns)
 	a.limiter.hasCopies = true
@@ -198,18 +199,18 @@ func (m *Machine) showTurns(replicaLabels []string, changed []pairs.Group) {
 // tidyGroups drops sealed pulses, expired turns, and the groups that have nothing left, and moves the horizon. No merged read can tell.
 func (m *Machine) tidyGroups() {
 	g := &m.groups
-	if g.turns == nil || m.seal.through < g.tidiedAt+tidyMillis {
+	if g.turns == nil || m.seal.Through < g.tidiedAt+tidyMillis {
 		return
 	}
-	g.tidiedAt = m.seal.through
+	g.tidiedAt = m.seal.Through
 	deleted := m.deletedBefore() // A raise of retention can bring back any later sample.
 	var changed []pairs.Group
 	for id, group := range g.byID {
 		before, wasHeard := len(group.Turns()), group.Senders() > 0
 		if wasHeard {
-			group.heardAt = m.seal.through
+			group.heardAt = m.seal.Through
 		}
-		group.Forget(m.seal.through)
+		group.Forget(m.seal.Through)
 		group.Expire(deleted)
 		g.weigh(group)
 		if group.Senders() == 0 && (group.heardAt < deleted || wasHeard && !m.db.HasCopies(id, nil)) {
@@ -220,7 +221,7 @@ func (m *Machine) tidyGroups() {
 		}
 	}
 	if m.settings.HAHistory != settings.KeepAll {
-		g.horizon = max(g.horizon, pairs.Horizon(m.seal.through))
+		g.horizon = max(g.horizon, pairs.Horizon(m.seal.Through))
 	}
 	if len(changed) > 0 || g.horizon != g.turns.Horizon {
 		m.showTurns(g.turns.ReplicaLabels, changed)
@@ -271,7 +272,7 @@ func (turnsPart) save(m *Machine, s *shardpb.State) {
 	if g.turns == nil {
 		return
 	}
-	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels, Horizon: g.horizon}
+	s.Copies = &shardpb.Copies{Floor: m.reachBack.Load().Floor, TidiedAt: g.tidiedAt, ReplicaLabels: g.turns.ReplicaLabels, Horizon: g.horizon}
 	for _, id := range slices.Sorted(maps.Keys(g.byID)) {
 		group := g.byID[id]
 		s.Copies.Groups = append(s.Copies.Groups, &shardpb.HAGroup{Id: uint64(id), Tenant: group.tenant, HeardAt: group.heardAt, Ledger: group.State()})
@@ -291,7 +292,7 @@ func (p turnsPart) load(m *Machine, s *shardpb.State) error {
 		}
 		g.add(pairs.Group(saved.Id), &haGroup{Ledger: *ledger, tenant: saved.Tenant, heardAt: saved.HeardAt})
 	}
-	m.reachBack.Store(&reach{floor: s.Copies.Floor})
+	m.reachBack.Store(&changes.Reach{Floor: s.Copies.Floor})
 	m.limiter.hasCopies = true
 	g.turns, g.tidiedAt, g.horizon = &samples.Turns{}, s.Copies.TidiedAt, s.Copies.Horizon
 	m.showTurns(s.Copies.ReplicaLabels, slices.Collect(maps.Keys(g.byID)))
@@ -316,7 +317,7 @@ func (turnsPart) erase(a *entryWriter, ids *index.Set) {
 	maps.DeleteFunc(emptied, func(group pairs.Group, _ bool) bool { return a.db.HasCopies(group, ids) })
 	for id := range emptied {
 		group := g.byID[id]
-		group.Expire(a.seal.through)
+		group.Expire(a.seal.Through)
 		if g.weigh(group); group.Senders() == 0 {
 			g.remove(id)
 		}

@@ -14,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 )
 
 var senderA, senderB = pairs.Source{Group: 7, Sender: "replica=a"}, pairs.Source{Group: 7, Sender: "replica=b"}
@@ -132,13 +133,13 @@ func TestChangesCoverAllThatASampleOrATurnCanReach(t *testing.T) {
 	late := l.now - 2*minute
 	bucket := write.Record{Labels: samples.AppendKey(nil, labels.FromStrings("__name__", "h", "le", "1")), T: late}
 	require.Empty(t, l.send(senderA, bucket))
-	want := Change{MinT: late - pairs.Hindsight, MaxT: math.MaxInt64, First: late, Last: late, Stamp: l.now, Lateness: 2, Shared: labels.FromStrings("__name__", "h")}
-	require.Equal(t, []Change{want}, l.changesSince(l.now))
+	want := changes.Change{MinT: late - pairs.Hindsight, MaxT: math.MaxInt64, First: late, Last: late, Stamp: l.now, Lateness: 2, Shared: labels.FromStrings("__name__", "h")}
+	require.Equal(t, []changes.Change{want}, l.changesSince(l.now))
 
 	l.wait(second)
 	l.pulse([]*write.Pulses{pulsesOf(senderB, late)})
 	require.Equal(t, l.applied, l.written.Load())
-	require.True(t, slices.ContainsFunc(l.changesSince(l.now), func(c Change) bool {
+	require.True(t, slices.ContainsFunc(l.changesSince(l.now), func(c changes.Change) bool {
 		return c.MinT <= late-pairs.Hindsight && c.MaxT == math.MaxInt64 && c.Shared.IsEmpty()
 	}))
 }

@@ -24,6 +24,8 @@ import (
 const (
 	stores  = 6
 	history = 30 * time.Hour
+
+	coldHistory = 6 * 24 * time.Hour
 )
 
 var ctx = context.Background()
@@ -47,6 +49,8 @@ func main() {
 	check(os.Chdir("test/upgrade")) // for fixture.RulesPath
 	r.recordCleanStop()
 	r.recordKill()
+	check(os.RemoveAll(r.path("cluster")))
+	r.recordCold()
 }
 
 func (r *recorder) recordCleanStop() {
@@ -70,7 +74,7 @@ func (r *recorder) recordCleanStop() {
 }
 
 func (r *recorder) recordKill() {
-	r.up()
+	r.up("--memory-limit", "256MiB", "--query-memory-limit", "1GiB") // A smaller log is archived sooner.
 	r.kill(fixture.BehindTheArchive)
 	r.write(fleet("archived", time.Now().Add(-time.Minute), 15*time.Second, 4))
 	r.scrapeFor(5, "steady", "moved", "moving")
@@ -84,7 +88,7 @@ func (r *recorder) recordKill() {
 	// What follows is in no checkpoint.
 	r.kill(fixture.BehindTheLog)
 	r.write(fleet("logged", time.Now().Add(-time.Minute), 15*time.Second, 4))
-	check(exec.Command(r.program, "settings", "--url", r.cluster.Role(topology.Query)[0].URL(), "--max-series-per-metric", "3456").Run())
+	r.settings("--max-series-per-metric", "3456")
 	r.scrapeFor(5, "steady", "moved", "moving")
 	r.scrapeFor(35, "steady", "moving") // the standby takes one target over,
 	r.scrapeFor(5, "steady")            // and is waiting to take over another
@@ -116,6 +120,10 @@ func (r *recorder) up(flags ...string) {
 		}
 	}
 	r.client = client.New(r.cluster.Role(topology.Query)[0].URL())
+}
+
+func (r *recorder) settings(flags ...string) {
+	check(exec.Command(r.program, append([]string{"settings", "--url", r.cluster.Role(topology.Query)[0].URL()}, flags...)...).Run())
 }
 
 func (r *recorder) kill(name string) { check(r.cluster.Node(name).Signal(syscall.SIGKILL)) }

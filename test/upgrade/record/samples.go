@@ -78,7 +78,7 @@ func ballast(shard int) []byte {
 
 // questions reads every sample up to end, and asks for what each other kind of stored structure serves.
 func questions(end time.Time) []client.Query {
-	last, first := end.UnixMilli(), end.Add(-history-time.Hour).Truncate(time.Hour).UnixMilli()
+	last, first := end.UnixMilli(), end.Add(-coldHistory-time.Hour).Truncate(time.Hour).UnixMilli()
 	all := []client.Query{
 		{Lookup: "labels", Start: first, End: last},
 		{Lookup: "label/instance/values", Start: first, End: last},

@@ -33,7 +33,6 @@ type Poll struct {
 	Settings      *settingspb.Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Shards        []*ShardPoll           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	PinAgeMillis  int64                  `protobuf:"varint,8,opt,name=pin_age_millis,json=pinAgeMillis,proto3" json:"pin_age_millis,omitempty"`
-	Idle          bool                   `protobuf:"varint,15,opt,name=idle,proto3" json:"idle,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -124,13 +123,6 @@ func (x *Poll) GetPinAgeMillis() int64 {
 	return 0
 }
 
-func (x *Poll) GetIdle() bool {
-	if x != nil {
-		return x.Idle
-	}
-	return false
-}
-
 type ShardPoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -210,7 +202,6 @@ type Report struct {
 	Settings      *settingspb.Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	IgnoredFlags  [][]byte               `protobuf:"bytes,7,rep,name=ignored_flags,json=ignoredFlags,proto3" json:"ignored_flags,omitempty"`
 	SetAside      [][]byte               `protobuf:"bytes,8,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
-	Naps          bool                   `protobuf:"varint,15,opt,name=naps,proto3" json:"naps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -299,13 +290,6 @@ func (x *Report) GetSetAside() [][]byte {
 		return x.SetAside
 	}
 	return nil
-}
-
-func (x *Report) GetNaps() bool {
-	if x != nil {
-		return x.Naps
-	}
-	return false
 }
 
 type Replica struct {
@@ -1062,7 +1046,6 @@ func (x *Relay) GetShardsClock() int64 {
 type ForwardRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Since         int64                  `protobuf:"varint,1,opt,name=since,proto3" json:"since,omitempty"` // the stamp from which changes are wanted
-	Taken         uint64                 `protobuf:"varint,2,opt,name=taken,proto3" json:"taken,omitempty"` // of the last answer from the same node
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,20 +1087,11 @@ func (x *ForwardRequest) GetSince() int64 {
 	return 0
 }
 
-func (x *ForwardRequest) GetTaken() uint64 {
-	if x != nil {
-		return x.Taken
-	}
-	return 0
-}
-
 // Forwarded is the answer.
 type Forwarded struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reports       []*ForwardedReport     `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
-	Changes       []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`    // of all shards, up to the safe times in those reports
-	Taken         uint64                 `protobuf:"varint,3,opt,name=taken,proto3" json:"taken,omitempty"`       // how many reports the node has taken in
-	Withheld      bool                   `protobuf:"varint,4,opt,name=withheld,proto3" json:"withheld,omitempty"` // some reports of stores that nap are left out, since the asker has had them
+	Changes       []*Change              `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"` // of all shards, up to the safe times in those reports
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1164,20 +1138,6 @@ func (x *Forwarded) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
-}
-
-func (x *Forwarded) GetTaken() uint64 {
-	if x != nil {
-		return x.Taken
-	}
-	return 0
-}
-
-func (x *Forwarded) GetWithheld() bool {
-	if x != nil {
-		return x.Withheld
-	}
-	return false
 }
 
 type ForwardedReport struct {
@@ -1252,7 +1212,7 @@ var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xbc\x02\n" +
+	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xae\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\bwritable\x18\x02 \x01(\x03R\bwritable\x12\x1f\n" +
@@ -1263,13 +1223,12 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\fshards_clock\x18\x05 \x01(\x03R\vshardsClock\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12.\n" +
 	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\x12$\n" +
-	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\x12\x12\n" +
-	"\x04idle\x18\x0f \x01(\bR\x04idle\"\x7f\n" +
+	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillisJ\x04\b\x0f\x10\x10\"\x7f\n" +
 	"\tShardPoll\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12#\n" +
 	"\rtrusted_clock\x18\x03 \x01(\x03R\ftrustedClock\x12!\n" +
-	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\x8c\x03\n" +
+	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\xfe\x02\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1f\n" +
@@ -1279,11 +1238,10 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x14.fanout.feed.ReplicaR\breplicas\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12#\n" +
 	"\rignored_flags\x18\a \x03(\fR\fignoredFlags\x12\x1b\n" +
-	"\tset_aside\x18\b \x03(\fR\bsetAside\x12\x12\n" +
-	"\x04naps\x18\x0f \x01(\bR\x04naps\x1a:\n" +
+	"\tset_aside\x18\b \x03(\fR\bsetAside\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x9f\x06\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x0f\x10\x10\"\x9f\x06\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1358,15 +1316,12 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05Relay\x12\x1f\n" +
 	"\vturned_away\x18\x01 \x01(\x03R\n" +
 	"turnedAway\x12!\n" +
-	"\fshards_clock\x18\x02 \x01(\x03R\vshardsClock\"<\n" +
+	"\fshards_clock\x18\x02 \x01(\x03R\vshardsClock\",\n" +
 	"\x0eForwardRequest\x12\x14\n" +
-	"\x05since\x18\x01 \x01(\x03R\x05since\x12\x14\n" +
-	"\x05taken\x18\x02 \x01(\x04R\x05taken\"\xa4\x01\n" +
+	"\x05since\x18\x01 \x01(\x03R\x05sinceJ\x04\b\x02\x10\x03\"~\n" +
 	"\tForwarded\x126\n" +
 	"\areports\x18\x01 \x03(\v2\x1c.fanout.feed.ForwardedReportR\areports\x12-\n" +
-	"\achanges\x18\x02 \x03(\v2\x13.fanout.feed.ChangeR\achanges\x12\x14\n" +
-	"\x05taken\x18\x03 \x01(\x04R\x05taken\x12\x1a\n" +
-	"\bwithheld\x18\x04 \x01(\bR\bwithheld\"w\n" +
+	"\achanges\x18\x02 \x03(\v2\x13.fanout.feed.ChangeR\achangesJ\x04\b\x03\x10\x04J\x04\b\x04\x10\x05\"w\n" +
 	"\x0fForwardedReport\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x16\n" +
 	"\x06report\x18\x02 \x01(\fR\x06report\x12\x19\n" +

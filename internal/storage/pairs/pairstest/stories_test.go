@@ -82,6 +82,12 @@ func TestKnownATargetThatTheLeaderFailsToScrapeReadsAsOneSender(t *testing.T) {
 	known.Bug(t, "HL1", func(t known.T) { require.Empty(t, flaws) })
 }
 
+func TestKnownATakeoverInASlowPairMixesNoSenders(t *testing.T) {
+	t.Parallel()
+	flaws := newStory(10302, Minute, 2, "dies").flaws(t)
+	known.Bug(t, "HL3", func(t known.T) { require.Empty(t, flaws) })
+}
+
 // The leader restarts so quickly that it keeps the lead, and has no markers for the series that have ended meanwhile.
 func TestKnownAQuickRestartOfTheLeaderDoublesNoState(t *testing.T) {
 	t.Parallel()

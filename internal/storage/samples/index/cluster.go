@@ -28,6 +28,29 @@ func ByMetric(segments []*Segment, set *Set) iter.Seq[ID] {
 	}
 }
 
+// Having returns those of a set's series whose value of a label passes a test, which the empty value does not. It reads only postings.
+func Having(segments []*Segment, set *Set, name string, passes func(value string) bool) *Set {
+	found := &Set{set.groups, make([][groupWords]uint64, len(set.words)), make([]uint32, len(set.before))}
+	var window mapped.Window
+	for _, s := range segments {
+		for c := s.column(name); c.lo < c.hi; c.lo++ {
+			if !passes(s.pairValue(c.lo)) {
+				continue
+			}
+			p := s.postingsOf(c.lo)
+			for rows := range p.items.Stream(&window, p.at, p.end) {
+				for _, row := range rows {
+					if id := s.id(row); set.Has(id) {
+						*found.word(id) |= 1 << (id % WordIDs)
+					}
+				}
+			}
+		}
+	}
+	found.count()
+	return found
+}
+
 // metrics yields the rows of each metric in each segment, some at a time, by the metric's name and then by segment.
 func metrics(segments []*Segment) iter.Seq2[*Segment, []uint32] {
 	return func(yield func(*Segment, []uint32) bool) {

@@ -101,19 +101,21 @@ func (r *codeReader) at(row uint32) uint32 {
 
 // codes returns a reader for about so many rows.
 func (s *Segment) codes(c column, rows int) codeReader {
-	size := s.Len()*c.codeBits()/8 + 8
+	size := s.packedBytes(c)
 	need := Need{
 		Key:     s.cacheKey(codesTable, c),
 		Bytes:   int64(size),
 		Making:  time.Duration(s.Len()) * postingTime,
 		Without: time.Duration(rows) * rowTime,
 	}
-	return codeReader{c, s, Fetch(s.cache, need, func() (*packedCodes, int64) { return s.pack(c, size), int64(size) })}
+	return codeReader{c, s, Fetch(s.cache, need, func() (*packedCodes, int64) { return s.pack(c), int64(size) })}
 }
 
+func (s *Segment) packedBytes(c column) int { return s.Len()*c.codeBits()/8 + 8 }
+
 // pack inverts a column's postings, which lie together in the file.
-func (s *Segment) pack(c column, size int) *packedCodes {
-	p, l := &packedCodes{make([]byte, size), uint64(c.codeBits())}, &s.postings
+func (s *Segment) pack(c column) *packedCodes {
+	p, l := &packedCodes{make([]byte, s.packedBytes(c)), uint64(c.codeBits())}, &s.postings
 	code, left := uint32(0), 0 // postings of that code
 	for rows := range l.items.Stream(new(mapped.Window), int(l.starts.At(int(c.lo))), int(l.starts.At(int(c.hi)))) {
 		for _, row := range rows {
@@ -135,11 +137,14 @@ func (s *Segment) label(name string) func(ID) string {
 	if c.values() == 0 {
 		return func(ID) string { return "" }
 	}
-	codes := s.codes(c, 1)
+	return s.labelBy(s.codes(c, 1))
+}
+
+func (s *Segment) labelBy(codes codeReader) func(ID) string {
 	return func(id ID) string {
 		if row, ok := s.row(id); ok {
 			if code := codes.at(row); code != 0 {
-				return s.pairValue(c.pair(code))
+				return s.pairValue(codes.pair(code))
 			}
 		}
 		return ""

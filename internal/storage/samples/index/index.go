@@ -130,6 +130,10 @@ func (x Index) AppendKey(dst []byte, id ID) []byte {
 // Label returns a function, for one goroutine, that gives a series' value of one label, or "". It reads no
 // other label: the values of those may lie all over a segment, and each would cost the copy of a sector.
 func (x Index) Label(name string) func(ID) string {
+	return x.labelBy(func(p Part) func(ID) string { return p.label(name) })
+}
+
+func (x Index) labelBy(inPart func(Part) func(ID) string) func(ID) string {
 	var last Part
 	var value func(ID) string
 	return func(id ID) string {
@@ -138,10 +142,27 @@ func (x Index) Label(name string) func(ID) string {
 			return ""
 		}
 		if p != last {
-			last, value = p, p.label(name)
+			last, value = p, inPart(p)
 		}
 		return value(id)
 	}
+}
+
+// LabelOfAll is Label for a pass over most series, in any order. It first unpacks that label for all of a segment, in a few bits for each series.
+func (x Index) LabelOfAll(name string) func(ID) string {
+	values := map[Part]func(ID) string{}
+	return x.labelBy(func(p Part) func(ID) string {
+		if values[p] != nil {
+			return values[p]
+		}
+		if s, ok := p.(*Segment); ok && s.column(name).values() > 0 {
+			c := s.column(name)
+			values[p] = s.labelBy(codeReader{c, s, s.pack(c)})
+		} else {
+			values[p] = p.label(name)
+		}
+		return values[p]
+	})
 }
 
 func (x Index) part(id ID) Part {

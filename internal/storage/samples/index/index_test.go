@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
@@ -82,11 +83,21 @@ func testSegmentAgreesWithRecent(t *testing.T, cache *Cache) {
 
 	ids, x := slices.Collect(s.IDs()), Index{s}
 	for _, name := range names {
-		value := x.Label(name)
+		value, ofAll := x.Label(name), x.LabelOfAll(name)
 		for id := range ID(n + 2*first) {
+			require.Equal(t, value(id), ofAll(id))
 			require.Equal(t, x.Labels(id).Get(name), value(id))
 		}
 	}
+	part := func(name, value string) Sum { return Sum{1, xxhash.Sum64String(name + value)} }
+	sumOf, sumOfRecent, some := x.Sums(part), Index{recent}.Sums(part), setOf(first+n, ids[:len(ids)/2])
+	having := Having([]*Segment{s}, some, "few1", func(value string) bool { return len(value) == 1 })
+	for id := range ID(n + 2*first) {
+		require.Equal(t, SumOf(x.AppendKey(nil, id), part), sumOf(id))
+		require.Equal(t, SumOf(recent.appendKey(nil, id), part), sumOfRecent(id))
+		require.Equal(t, some.Has(id) && len(x.Labels(id).Get("few1")) == 1, having.Has(id))
+	}
+	require.Len(t, slices.Collect(having.between(0, first+n)), having.Len())
 	for _, names := range [][]string{nil, {"few0", "none"}, {"few1", "few0", "run"}, {"unique", "few0"}} {
 		calls := 0
 		values := func(id ID) string {

@@ -43,6 +43,12 @@ func NewSet(end ID, words iter.Seq2[ID, uint64]) *Set {
 			*s.word(base) |= word & (1<<min(end-base, WordIDs) - 1)
 		}
 	}
+	s.count()
+	return s
+}
+
+// count sets before.
+func (s *Set) count() {
 	for g, at := range s.groups {
 		n := 0
 		for i := 0; at != 0 && i < groupWords; i++ {
@@ -50,7 +56,6 @@ func NewSet(end ID, words iter.Seq2[ID, uint64]) *Set {
 		}
 		s.before[g+1] = s.before[g] + uint32(n)
 	}
-	return s
 }
 
 func (s *Set) word(id ID) *uint64 { return &s.words[s.groups[id/groupIDs]][id%groupIDs/WordIDs] }

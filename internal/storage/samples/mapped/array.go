@@ -93,6 +93,12 @@ func (a *Array[T]) Slice(from, to int) []T {
 	return items
 }
 
+// Through is Slice for a long pass: see Stream. The items are valid until w is used again.
+func (a *Array[T]) Through(w *Window, from, to int) []T {
+	items := Cast[T](a.use.file.body[a.start:])[:a.len:a.len]
+	return Cast[T](w.Copy(a.use, Cast[byte](items[from:to]), w.turn+1))
+}
+
 // Stream yields some items, a few at a time, through w. It is for a long pass that would only push out what others read.
 func (a *Array[T]) Stream(w *Window, from, to int) iter.Seq[[]T] {
 	return func(yield func([]T) bool) {

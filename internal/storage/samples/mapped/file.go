@@ -2,7 +2,7 @@
 //
 // No mapped byte is believed: a read uses copies, which are verified after they are made (lease.go). A file is a list
 // of sections, checksummed sector by sector, so a reader verifies only what it touches.
-// docs/formats.md draws the bytes.
+// ../FORMAT.md draws the bytes.
 package mapped
 
 import (

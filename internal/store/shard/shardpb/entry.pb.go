@@ -48,6 +48,7 @@ type Header struct {
 	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`                         // likewise
 	Confirmed     bool                   `protobuf:"varint,43,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                       // likewise
 	AbsentAsOf    uint64                 `protobuf:"varint,70,opt,name=absent_as_of,json=absentAsOf,proto3" json:"absent_as_of,omitempty"` // likewise
+	Relabelled    *write.Relabelled      `protobuf:"bytes,80,opt,name=relabelled,proto3" json:"relabelled,omitempty"`                      // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -227,6 +228,13 @@ func (x *Header) GetAbsentAsOf() uint64 {
 		return x.AbsentAsOf
 	}
 	return 0
+}
+
+func (x *Header) GetRelabelled() *write.Relabelled {
+	if x != nil {
+		return x.Relabelled
+	}
+	return nil
 }
 
 // A Range is the hashes from first to last, both included.
@@ -506,7 +514,7 @@ var File_internal_store_shard_shardpb_entry_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xf3\x05\n" +
+	"(internal/store/shard/shardpb/entry.proto\x12\ffanout.shard\x1a0internal/base/settings/settingspb/settings.proto\x1a&internal/cluster/write/placement.proto\x1a#internal/cluster/write/pulses.proto\x1a'internal/cluster/write/relabelled.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\"\xad\x06\n" +
 	"\x06Header\x12\x1a\n" +
 	"\bbackfill\x18\x01 \x01(\bR\bbackfill\x12\x14\n" +
 	"\x05again\x18\x02 \x01(\bR\x05again\x12\x1f\n" +
@@ -533,7 +541,10 @@ const file_internal_store_shard_shardpb_entry_proto_rawDesc = "" +
 	"\bhandover\x18* \x01(\bR\bhandover\x12\x1c\n" +
 	"\tconfirmed\x18+ \x01(\bR\tconfirmed\x12 \n" +
 	"\fabsent_as_of\x18F \x01(\x04R\n" +
-	"absentAsOf\"1\n" +
+	"absentAsOf\x128\n" +
+	"\n" +
+	"relabelled\x18P \x01(\v2\x18.fanout.write.RelabelledR\n" +
+	"relabelled\"1\n" +
 	"\x05Range\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x06R\x04last\"1\n" +
@@ -575,20 +586,22 @@ var file_internal_store_shard_shardpb_entry_proto_goTypes = []any{
 	(*write.Pulses)(nil),        // 7: fanout.write.Pulses
 	(*exemplarspb.List)(nil),    // 8: fanout.exemplars.List
 	(*write.Placement)(nil),     // 9: fanout.write.Placement
+	(*write.Relabelled)(nil),    // 10: fanout.write.Relabelled
 }
 var file_internal_store_shard_shardpb_entry_proto_depIdxs = []int32{
-	6, // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
-	2, // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
-	3, // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
-	1, // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
-	7, // 4: fanout.shard.Header.pulses:type_name -> fanout.write.Pulses
-	8, // 5: fanout.shard.Header.exemplars:type_name -> fanout.exemplars.List
-	9, // 6: fanout.shard.Header.placement:type_name -> fanout.write.Placement
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6,  // 0: fanout.shard.Header.offered:type_name -> fanout.settings.Settings
+	2,  // 1: fanout.shard.Header.ids:type_name -> fanout.shard.Numbering
+	3,  // 2: fanout.shard.Header.hash:type_name -> fanout.shard.ApplyHash
+	1,  // 3: fanout.shard.Header.range:type_name -> fanout.shard.Range
+	7,  // 4: fanout.shard.Header.pulses:type_name -> fanout.write.Pulses
+	8,  // 5: fanout.shard.Header.exemplars:type_name -> fanout.exemplars.List
+	9,  // 6: fanout.shard.Header.placement:type_name -> fanout.write.Placement
+	10, // 7: fanout.shard.Header.relabelled:type_name -> fanout.write.Relabelled
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_entry_proto_init() }

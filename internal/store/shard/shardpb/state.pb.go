@@ -64,6 +64,7 @@ type State struct {
 	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                              // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
 	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                // likewise; only in the shard that decides the settings
 	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                    // likewise, once the cluster has had a local retention
+	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                  // likewise, while it has relabelled series
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,73 @@ func (x *State) GetCold() *Cold {
 	return nil
 }
 
+func (x *State) GetHolds() *Holds {
+	if x != nil {
+		return x.Holds
+	}
+	return nil
+}
+
+type Holds struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
+	SentAs        []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // beside ids
+	Times         []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // four for each id: since, refused, holder and rivals
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holds) Reset() {
+	*x = Holds{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holds) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holds) ProtoMessage() {}
+
+func (x *Holds) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holds.ProtoReflect.Descriptor instead.
+func (*Holds) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Holds) GetIds() []uint32 {
+	if x != nil {
+		return x.Ids
+	}
+	return nil
+}
+
+func (x *Holds) GetSentAs() []uint64 {
+	if x != nil {
+		return x.SentAs
+	}
+	return nil
+}
+
+func (x *Holds) GetTimes() []int64 {
+	if x != nil {
+		return x.Times
+	}
+	return nil
+}
+
 type Grace struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Horizon       []byte                 `protobuf:"bytes,1,opt,name=horizon,proto3" json:"horizon,omitempty"` // a fanout.retention.Horizons of one
@@ -339,7 +407,7 @@ type Grace struct {
 
 func (x *Grace) Reset() {
 	*x = Grace{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +419,7 @@ func (x *Grace) String() string {
 func (*Grace) ProtoMessage() {}
 
 func (x *Grace) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[1]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +432,7 @@ func (x *Grace) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grace.ProtoReflect.Descriptor instead.
 func (*Grace) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Grace) GetHorizon() []byte {
@@ -393,7 +461,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -405,7 +473,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[2]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -418,7 +486,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{2}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -460,7 +528,7 @@ type Grave struct {
 
 func (x *Grave) Reset() {
 	*x = Grave{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -472,7 +540,7 @@ func (x *Grave) String() string {
 func (*Grave) ProtoMessage() {}
 
 func (x *Grave) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[3]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -485,7 +553,7 @@ func (x *Grave) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grave.ProtoReflect.Descriptor instead.
 func (*Grave) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{3}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Grave) GetKey() *placementpb.ID {
@@ -524,7 +592,7 @@ type Standing struct {
 
 func (x *Standing) Reset() {
 	*x = Standing{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +604,7 @@ func (x *Standing) String() string {
 func (*Standing) ProtoMessage() {}
 
 func (x *Standing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[4]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +617,7 @@ func (x *Standing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Standing.ProtoReflect.Descriptor instead.
 func (*Standing) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{4}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Standing) GetHasRowsIn() uint64 {
@@ -612,7 +680,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +692,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[5]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +705,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{5}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Progress) GetShard() uint32 {
@@ -673,7 +741,7 @@ type Tombstones struct {
 
 func (x *Tombstones) Reset() {
 	*x = Tombstones{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +753,7 @@ func (x *Tombstones) String() string {
 func (*Tombstones) ProtoMessage() {}
 
 func (x *Tombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[6]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +766,7 @@ func (x *Tombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tombstones.ProtoReflect.Descriptor instead.
 func (*Tombstones) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Tombstones) GetHashes() []uint64 {
@@ -733,7 +801,7 @@ type LastDeletion struct {
 
 func (x *LastDeletion) Reset() {
 	*x = LastDeletion{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -745,7 +813,7 @@ func (x *LastDeletion) String() string {
 func (*LastDeletion) ProtoMessage() {}
 
 func (x *LastDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[7]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -758,7 +826,7 @@ func (x *LastDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LastDeletion.ProtoReflect.Descriptor instead.
 func (*LastDeletion) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{7}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *LastDeletion) GetIndex() uint64 {
@@ -795,7 +863,7 @@ type Birth struct {
 
 func (x *Birth) Reset() {
 	*x = Birth{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +875,7 @@ func (x *Birth) String() string {
 func (*Birth) ProtoMessage() {}
 
 func (x *Birth) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[8]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +888,7 @@ func (x *Birth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Birth.ProtoReflect.Descriptor instead.
 func (*Birth) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{8}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Birth) GetParent() uint32 {
@@ -868,7 +936,7 @@ type Era struct {
 
 func (x *Era) Reset() {
 	*x = Era{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -880,7 +948,7 @@ func (x *Era) String() string {
 func (*Era) ProtoMessage() {}
 
 func (x *Era) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[9]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -893,7 +961,7 @@ func (x *Era) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Era.ProtoReflect.Descriptor instead.
 func (*Era) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{9}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Era) GetId() uint64 {
@@ -920,7 +988,7 @@ type Lead struct {
 
 func (x *Lead) Reset() {
 	*x = Lead{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1000,7 @@ func (x *Lead) String() string {
 func (*Lead) ProtoMessage() {}
 
 func (x *Lead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[10]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1013,7 @@ func (x *Lead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lead.ProtoReflect.Descriptor instead.
 func (*Lead) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{10}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Lead) GetId() uint64 {
@@ -980,7 +1048,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1060,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[11]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1073,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{11}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seal) GetThrough() int64 {
@@ -1089,7 +1157,7 @@ type Settling struct {
 
 func (x *Settling) Reset() {
 	*x = Settling{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1169,7 @@ func (x *Settling) String() string {
 func (*Settling) ProtoMessage() {}
 
 func (x *Settling) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[12]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1182,7 @@ func (x *Settling) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Settling.ProtoReflect.Descriptor instead.
 func (*Settling) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{12}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Settling) GetElapsed() int64 {
@@ -1148,7 +1216,7 @@ type YoungWrite struct {
 
 func (x *YoungWrite) Reset() {
 	*x = YoungWrite{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1228,7 @@ func (x *YoungWrite) String() string {
 func (*YoungWrite) ProtoMessage() {}
 
 func (x *YoungWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[13]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1241,7 @@ func (x *YoungWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use YoungWrite.ProtoReflect.Descriptor instead.
 func (*YoungWrite) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{13}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *YoungWrite) GetOldest() int64 {
@@ -1201,7 +1269,7 @@ type Period struct {
 
 func (x *Period) Reset() {
 	*x = Period{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1281,7 @@ func (x *Period) String() string {
 func (*Period) ProtoMessage() {}
 
 func (x *Period) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[14]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1294,7 @@ func (x *Period) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Period.ProtoReflect.Descriptor instead.
 func (*Period) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{14}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Period) GetBegan() int64 {
@@ -1269,7 +1337,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1281,7 +1349,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[15]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1294,7 +1362,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{15}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -1384,7 +1452,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1464,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1409,7 +1477,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1436,7 +1504,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1448,7 +1516,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1461,7 +1529,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1492,7 +1560,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1572,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1585,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1572,7 +1640,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1584,7 +1652,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1597,7 +1665,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Label) GetName() []byte {
@@ -1624,7 +1692,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1704,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1717,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1680,7 +1748,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1760,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1773,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1755,7 +1823,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1767,7 +1835,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1780,7 +1848,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1815,8 +1883,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xe1\n" +
-	"\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x8d\v\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1855,7 +1922,12 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05fence\x18d \x01(\v2\x13.fanout.shard.FenceR\x05fence\x12\x18\n" +
 	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
 	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06graces\x12'\n" +
-	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04coldJ\x04\bQ\x10R\"7\n" +
+	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04cold\x12*\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"H\n" +
+	"\x05Holds\x12\x10\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x17\n" +
+	"\asent_as\x18\x02 \x03(\x06R\x06sentAs\x12\x14\n" +
+	"\x05times\x18\x03 \x03(\x10R\x05times\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xa9\x01\n" +
@@ -1990,87 +2062,89 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
-	(*Grace)(nil),               // 1: fanout.shard.Grace
-	(*Fence)(nil),               // 2: fanout.shard.Fence
-	(*Grave)(nil),               // 3: fanout.shard.Grave
-	(*Standing)(nil),            // 4: fanout.shard.Standing
-	(*Progress)(nil),            // 5: fanout.shard.Progress
-	(*Tombstones)(nil),          // 6: fanout.shard.Tombstones
-	(*LastDeletion)(nil),        // 7: fanout.shard.LastDeletion
-	(*Birth)(nil),               // 8: fanout.shard.Birth
-	(*Era)(nil),                 // 9: fanout.shard.Era
-	(*Lead)(nil),                // 10: fanout.shard.Lead
-	(*Seal)(nil),                // 11: fanout.shard.Seal
-	(*Settling)(nil),            // 12: fanout.shard.Settling
-	(*YoungWrite)(nil),          // 13: fanout.shard.YoungWrite
-	(*Period)(nil),              // 14: fanout.shard.Period
-	(*Expiry)(nil),              // 15: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 16: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 17: fanout.shard.ChangeLog
-	(*Change)(nil),              // 18: fanout.shard.Change
-	(*Label)(nil),               // 19: fanout.shard.Label
-	(*Lineage)(nil),             // 20: fanout.shard.Lineage
-	(*Copies)(nil),              // 21: fanout.shard.Copies
-	(*HAGroup)(nil),             // 22: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 23: fanout.settings.Settings
-	(*ha.State)(nil),            // 24: fanout.ha.State
-	(*rulestore.State)(nil),     // 25: fanout.rulestore.State
-	(*placementpb.Change)(nil),  // 26: fanout.placement.Change
-	(*ApplyHash)(nil),           // 27: fanout.shard.ApplyHash
-	(*ha.IdPage)(nil),           // 28: fanout.ha.IdPage
-	(*exemplarspb.List)(nil),    // 29: fanout.exemplars.List
-	(*Cold)(nil),                // 30: fanout.shard.Cold
-	(*placementpb.Row)(nil),     // 31: fanout.placement.Row
-	(*placementpb.ID)(nil),      // 32: fanout.placement.ID
-	(*Range)(nil),               // 33: fanout.shard.Range
-	(*Numbering)(nil),           // 34: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 35: fanout.pairs.Ledger
+	(*Holds)(nil),               // 1: fanout.shard.Holds
+	(*Grace)(nil),               // 2: fanout.shard.Grace
+	(*Fence)(nil),               // 3: fanout.shard.Fence
+	(*Grave)(nil),               // 4: fanout.shard.Grave
+	(*Standing)(nil),            // 5: fanout.shard.Standing
+	(*Progress)(nil),            // 6: fanout.shard.Progress
+	(*Tombstones)(nil),          // 7: fanout.shard.Tombstones
+	(*LastDeletion)(nil),        // 8: fanout.shard.LastDeletion
+	(*Birth)(nil),               // 9: fanout.shard.Birth
+	(*Era)(nil),                 // 10: fanout.shard.Era
+	(*Lead)(nil),                // 11: fanout.shard.Lead
+	(*Seal)(nil),                // 12: fanout.shard.Seal
+	(*Settling)(nil),            // 13: fanout.shard.Settling
+	(*YoungWrite)(nil),          // 14: fanout.shard.YoungWrite
+	(*Period)(nil),              // 15: fanout.shard.Period
+	(*Expiry)(nil),              // 16: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 17: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 18: fanout.shard.ChangeLog
+	(*Change)(nil),              // 19: fanout.shard.Change
+	(*Label)(nil),               // 20: fanout.shard.Label
+	(*Lineage)(nil),             // 21: fanout.shard.Lineage
+	(*Copies)(nil),              // 22: fanout.shard.Copies
+	(*HAGroup)(nil),             // 23: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 24: fanout.settings.Settings
+	(*ha.State)(nil),            // 25: fanout.ha.State
+	(*rulestore.State)(nil),     // 26: fanout.rulestore.State
+	(*placementpb.Change)(nil),  // 27: fanout.placement.Change
+	(*ApplyHash)(nil),           // 28: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 29: fanout.ha.IdPage
+	(*exemplarspb.List)(nil),    // 30: fanout.exemplars.List
+	(*Cold)(nil),                // 31: fanout.shard.Cold
+	(*placementpb.Row)(nil),     // 32: fanout.placement.Row
+	(*placementpb.ID)(nil),      // 33: fanout.placement.ID
+	(*Range)(nil),               // 34: fanout.shard.Range
+	(*Numbering)(nil),           // 35: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 36: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
-	9,  // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
-	10, // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
-	11, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
-	12, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
-	14, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	23, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	15, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	17, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	24, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	21, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	25, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	26, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
-	20, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	27, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
-	8,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
-	7,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	28, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
-	6,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
-	29, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
-	2,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
-	1,  // 20: fanout.shard.State.graces:type_name -> fanout.shard.Grace
-	30, // 21: fanout.shard.State.cold:type_name -> fanout.shard.Cold
-	31, // 22: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
-	3,  // 23: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
-	4,  // 24: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
-	32, // 25: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	5,  // 26: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
-	33, // 27: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	13, // 28: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	16, // 29: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	18, // 30: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	19, // 31: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	34, // 32: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	34, // 33: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	22, // 34: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	35, // 35: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	10, // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
+	11, // 1: fanout.shard.State.leads:type_name -> fanout.shard.Lead
+	12, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
+	13, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
+	15, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
+	24, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	16, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	18, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	25, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	22, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	26, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	27, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
+	21, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	28, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	9,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
+	8,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
+	29, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
+	7,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
+	30, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
+	3,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
+	2,  // 20: fanout.shard.State.graces:type_name -> fanout.shard.Grace
+	31, // 21: fanout.shard.State.cold:type_name -> fanout.shard.Cold
+	1,  // 22: fanout.shard.State.holds:type_name -> fanout.shard.Holds
+	32, // 23: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
+	4,  // 24: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
+	5,  // 25: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
+	33, // 26: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	6,  // 27: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
+	34, // 28: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	14, // 29: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	17, // 30: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	19, // 31: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	20, // 32: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	35, // 33: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	35, // 34: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	23, // 35: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	36, // 36: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -2080,14 +2154,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 	}
 	file_internal_store_shard_shardpb_cold_proto_init()
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[15].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[16].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

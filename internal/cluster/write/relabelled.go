@@ -1,0 +1,14 @@
+package write
+
+import (
+	"errors"
+	"slices"
+)
+
+// Check fails for a list that a shard cannot apply. It may be nil.
+func (r *Relabelled) Check() error {
+	if len(r.GetRecords()) != len(r.GetSentAs()) || !slices.IsSorted(r.GetRecords()) {
+		return errors.New("the list of relabelled records is malformed")
+	}
+	return nil
+}

@@ -1,0 +1,37 @@
+package ingest
+
+import "github.com/fanoutdb/fanout/internal/cluster/write"
+
+// sentAsBytes is what a request holds for each series up to the last that relabelling has changed, with the slack of a growing slice.
+const sentAsBytes = 10
+
+// noteSentAs takes the decode.Series.SentAs of the request's last series. Those of earlier ones are 0 unless they were noted.
+func (r *request) noteSentAs(hash uint64) {
+	r.sentHashes = append(append(r.sentHashes, make([]uint64, len(r.series)-1-len(r.sentHashes))...), hash)
+}
+
+func (r *request) sentHash(series int32) uint64 {
+	if int(series) >= len(r.sentHashes) {
+		return 0
+	}
+	return r.sentHashes[series]
+}
+
+// relabelledOf returns the write.Origin.Relabelled of a batch.
+func relabelledOf(parts []*part) (list *write.Relabelled) {
+	first := 0
+	for _, p := range parts {
+		if len(p.request.sentHashes) > 0 {
+			for n, s := range p.samples() {
+				if hash := p.request.sentHash(s.series); hash != 0 {
+					if list == nil {
+						list = new(write.Relabelled)
+					}
+					list.Records, list.SentAs = append(list.Records, uint32(first+n)), append(list.SentAs, hash)
+				}
+			}
+		}
+		first += p.records
+	}
+	return list
+}
