@@ -12,7 +12,7 @@ import (
 )
 
 // Name is the semantic version of the release that this source is, or with "-pre", of the one that it leads to.
-const Name = "0.4.0"
+const Name = "0.4.0-pre.2"
 
 // Version returns Name with the commit, such as 0.2.0+f3fbc21. It is Name alone if the build recorded no commit.
 var Version = sync.OnceValue(func() string {

@@ -12,19 +12,20 @@ const (
 	V1 Cluster = 1 // release 0.1.0
 	V2 Cluster = 2 // release 0.2.0
 	V3 Cluster = 3 // release 0.3.0
-	V4 Cluster = 4 // release 0.4.0
+	V4 Cluster = 4 // release 0.4.0-pre, which is commit 8d057ec8
+	V5 Cluster = 5 // release 0.4.0
 )
 
 const (
 	// Oldest is the oldest version that this build speaks and writes. It reads the stored data of every version.
 	Oldest = V3
 	// Newest is the version at which this build starts a new cluster, and to which it can raise an older one.
-	Newest = V4
+	Newest = V5
 )
 
 // Prerelease tells apart the builds whose formats differ although their Newest is the same. Raise it with each such change
 // until Newest is released. A build refuses the nodes of another pre-release, and leaves its data untouched.
-const Prerelease = 14
+const Prerelease = 15
 
 // prereleases has the value of Prerelease with which each version was released.
-var prereleases = [Newest + 1]int{V1: 0, V2: 4, V3: 10, Newest: Prerelease}
+var prereleases = [Newest + 1]int{V1: 0, V2: 4, V3: 10, V4: 13, Newest: Prerelease}
