@@ -236,11 +236,13 @@ func (h *handoff) pass(helper string, header http.Header, in arrival) (status in
 	h.router.waiting.Add(held)
 	reply, err := h.call(helper, method, call.B)
 	h.router.waiting.Add(-held)
-	if status, refusal := parseHandedReply(reply, in.header); err == nil && status != 0 {
+	status, refusal := parseHandedReply(reply, in.header)
+	unproven := status == http.StatusBadRequest && in.header.Get(RefusedHeader) == "" // Earlier releases blame the body for their own timeout.
+	if err == nil && status != 0 && !unproven {
 		h.router.metrics.handedOff.WithLabelValues("answered").Inc()
 		return status, refusal
 	}
-	if err == nil && len(reply) == 0 {
+	if err == nil && (len(reply) == 0 || unproven) {
 		h.router.metrics.handedOff.WithLabelValues("given_back").Inc()
 		return h.router.take(in)
 	}
@@ -345,7 +347,7 @@ func parseHandedReply(reply []byte, header http.Header) (status int, refusal err
 		}
 	}
 	if status == http.StatusBadRequest {
-		return status, errors.New(string(d.B))
+		return status, refusedSamples(d.B)
 	}
 	return status, nil
 }

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,7 +91,7 @@ func (r *Router) handle(w http.ResponseWriter, req *http.Request, p decode.Proto
 	account := r.pool.OpenBesideLasting().Until(ctx)
 	defer account.Close()
 	if req.ContentLength > min(decode.MaxMessageBytes, account.Spare()) {
-		return refuseBody(decode.ErrTooLarge)
+		return refuse(decode.ErrTooLarge)
 	}
 	in := arrival{
 		Protocol: p, ctx: ctx, body: arriving{r.bodies.Body(w, req, account)}, bytes: req.ContentLength,
@@ -159,17 +160,12 @@ func (r *Router) take(in arrival) (status int, err error) {
 	if !in.backfill && !samples.flow.backlog {
 		r.strain.noteTimely(time.Since(began))
 	}
-	if errors.Is(err, decode.ErrTooLarge) {
-		return refuseBody(err)
-	} else if err != nil {
-		return http.StatusServiceUnavailable, err
+	if err != nil {
+		return refuse(err)
 	}
 	r.report(in.header, samples)
-	if samples.resend != nil {
-		return http.StatusServiceUnavailable, samples.resend
-	}
-	if err := samples.refusals.err(); err != nil {
-		return http.StatusBadRequest, err
+	if err := cmp.Or(samples.resend, samples.refusals.err()); err != nil {
+		return refuse(err)
 	}
 	if samples.standby.floats+samples.standby.histograms > 0 {
 		return http.StatusAccepted, nil
@@ -177,18 +173,25 @@ func (r *Router) take(in arrival) (status int, err error) {
 	return http.StatusNoContent, nil
 }
 
-// refuseBody never chooses 429, on which Prometheus drops the samples.
-func refuseBody(err error) (int, error) {
-	switch failure.KindOf(err) {
-	case failure.Execution:
-		return http.StatusRequestEntityTooLarge, decode.ErrTooLarge
-	case failure.Busy:
-		return http.StatusServiceUnavailable, err
-	case failure.Unavailable, failure.Canceled: // its sender broke off, or left
-		return http.StatusServiceUnavailable, sendersFault{err}
-	default:
+// refuse chooses the status for an error. A sender drops what gets 400 or 413, so those need proof, in the form of an error that only
+// its holder makes. Any other gets 503, and never 429, on which Prometheus drops the samples too.
+func refuse(err error) (int, error) {
+	_, ofSamples := errors.AsType[refusedSamples](err)
+	switch {
+	case ofSamples, decode.IsMalformed(err):
 		return http.StatusBadRequest, err
+	case errors.Is(err, decode.ErrTooLarge):
+		return http.StatusRequestEntityTooLarge, decode.ErrTooLarge
 	}
+	return http.StatusServiceUnavailable, err
+}
+
+// refuseBody is refuse for a request that has not been decoded to its end.
+func refuseBody(err error) (int, error) {
+	if kind := failure.KindOf(err); kind == failure.Unavailable || kind == failure.Canceled { // Its sender broke off, or left.
+		err = sendersFault{err}
+	}
+	return refuse(err)
 }
 
 // report counts what became of the samples, in metrics and in the headers of version 2.0. The headers

@@ -1,7 +1,6 @@
 package ingest
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -56,8 +55,13 @@ func (r *refusals) err() error {
 	if more := total - len(r.named); more > 0 {
 		text += fmt.Sprintf("\nand %d more", more)
 	}
-	return errors.New(text)
+	return refusedSamples(text)
 }
+
+// refusedSamples is the error of a request of which each sample has been stored, or has a reason not to be.
+type refusedSamples string
+
+func (r refusedSamples) Error() string { return string(r) }
 
 // tally adds a finished part's refusals to its request's, and returns how many
 // of its floats and histograms are stored.

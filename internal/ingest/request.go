@@ -378,7 +378,7 @@ func (r *request) reserveMore() error {
 		return nil
 	}
 	more := r.used + reserveStep - r.reserved
-	switch err := r.account.Reserve(more); {
+	switch err := decode.Reserve(r.account, more); {
 	case err == nil:
 		r.reserved += more
 	case r.phase == trying:

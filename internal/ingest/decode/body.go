@@ -3,7 +3,6 @@ package decode
 import (
 	"bufio"
 	"encoding/binary"
-	"errors"
 	"io"
 	"slices"
 	"sync"
@@ -28,7 +27,7 @@ const snappySlack = 64
 // message. Until that is read, nobody can tell whether the request should be sent again.
 const MemoryPatience = 2 * time.Second
 
-var errSnappy = errors.New("the body is not compressed in snappy's block format")
+var errSnappy = Malformed("the body is not compressed in snappy's block format")
 
 // Arrays are reused, but a request that may yet wait for its client takes none that is larger than it reserves.
 var bodies, messages = sync.Pool{New: func() any { return new([firstBytes]byte) }}, sync.Pool{New: func() any { return new([]byte) }}
@@ -36,7 +35,7 @@ var bodies, messages = sync.Pool{New: func() any { return new([firstBytes]byte) 
 // AwaitMemory reserves n bytes, and waits a while if other requests hold them.
 func AwaitMemory(account *budget.Account, n int64) error {
 	for waited := time.Duration(0); ; waited += MemoryPatience / 100 {
-		if err := account.Reserve(n); err == nil || failure.KindOf(err) != failure.Busy || waited >= MemoryPatience {
+		if err := Reserve(account, n); err == nil || failure.KindOf(err) != failure.Busy || waited >= MemoryPatience {
 			return err
 		}
 		time.Sleep(MemoryPatience / 100)

@@ -2,12 +2,11 @@ package decode
 
 import (
 	"encoding/binary"
-	"errors"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-var errProtobuf = errors.New("the body is not a remote write request in protobuf")
+var errProtobuf = Malformed("the body is not a remote write request in protobuf")
 
 // Fields walks over a protobuf message in place. The generated decoders
 // allocate every label, which costs more than all the rest of a write. It moves

@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 const (
@@ -21,9 +20,6 @@ const (
 	MaxRecordBytes  = 256 << 20 // with every series' labels spelled out
 	MaxPooledBytes  = 4 << 20
 )
-
-// ErrTooLarge is the error of a request that this node could never take.
-var ErrTooLarge = failure.New(failure.Execution, "the request is too large: send fewer samples at a time (max_samples_per_send in Prometheus)")
 
 // A Protocol reads a request's body, and answers one that has succeeded with some status.
 // It calls begin once the body has arrived, since a request's reused lists are not reserved.

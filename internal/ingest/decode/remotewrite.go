@@ -73,7 +73,7 @@ func (d *Decoder) Version1(message []byte) error {
 				return err
 			}
 		case v2Series:
-			return fmt.Errorf("the body is remote write 2.0: send it with Content-Type: %s;proto=%s", MediaType, Message2)
+			return Malformed("the body is remote write 2.0: send it with Content-Type: %s;proto=%s", MediaType, Message2)
 		}
 	}
 	return f.err()
@@ -167,7 +167,7 @@ func (d *Decoder) Version2(message []byte) error {
 				d.out.Foresee(read, len(message)-f.at)
 			}
 		case v1Series:
-			return fmt.Errorf("the body is remote write 1.0: send it with Content-Type: %s", MediaType)
+			return Malformed("the body is remote write 1.0: send it with Content-Type: %s", MediaType)
 		}
 	}
 	return f.err()

@@ -16,7 +16,6 @@ import (
 	"go.opentelemetry.io/collector/pdata/pmetric/pmetricotlp"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
-	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
@@ -31,10 +30,13 @@ func (o *Receiver) Protocol(header http.Header) (decode.Protocol, error) {
 		return decode.Protocol{}, fmt.Errorf("OTLP is %s or application/json, with gzip, zstd or no compression", decode.MediaType)
 	}
 	read := func(body io.Reader, account *budget.Account, begin func() *decode.Decoder) (err error) {
+		compressed := &source{Reader: body}
 		if encoding == "gzip" {
-			if body, err = gzip.NewReader(body); err != nil {
-				return blameCompression(err)
+			z, err := gzip.NewReader(compressed)
+			if err != nil {
+				return compressed.blame(err)
 			}
+			body = decompressing{z, compressed}
 		}
 		held := account.Scope()
 		defer held.Close()
@@ -42,16 +44,16 @@ func (o *Receiver) Protocol(header http.Header) (decode.Protocol, error) {
 			if err := decode.AwaitMemory(held, zstdBytes); err != nil {
 				return err
 			}
-			z, err := zstd.NewReader(body, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(zstdWindow))
+			z, err := zstd.NewReader(compressed, zstd.WithDecoderConcurrency(1), zstd.WithDecoderLowmem(true), zstd.WithDecoderMaxWindow(zstdWindow))
 			if err != nil {
 				return err
 			}
 			defer z.Close()
-			body = z
+			body = decompressing{z, compressed}
 		}
 		message, _, err := decode.ReadBody(body, nil, held, account.Spare(), 0)
 		if err != nil {
-			return blameCompression(err)
+			return err
 		}
 		return o.readMessage(message, media == decode.MediaType, held, begin)
 	}
@@ -77,12 +79,36 @@ func (o *Receiver) readMessage(message []byte, protobuf bool, account *budget.Ac
 	return o.translate(begin(), request.Metrics(), account, usual...)
 }
 
-// blameCompression words the error of a body that has arrived, and will never be good.
-func blameCompression(err error) error {
-	if failure.KindOf(err) == failure.Internal {
-		return fmt.Errorf("the body is not compressed with the gzip or zstd that its Content-Encoding names: %v", err)
+// A source is a compressed body. It keeps its own error, which a decompressor may pass off as bad data.
+type source struct {
+	io.Reader
+	err error
+}
+
+func (s *source) Read(b []byte) (int, error) {
+	n, err := s.Reader.Read(b)
+	if err != io.EOF {
+		s.err = cmp.Or(s.err, err)
 	}
-	return err
+	return n, err
+}
+
+// blame returns the cause of a decompressor's error.
+func (s *source) blame(err error) error {
+	return cmp.Or(s.err, decode.Malformed("the body is not compressed with the gzip or zstd that its Content-Encoding names: %v", err))
+}
+
+type decompressing struct {
+	io.Reader
+	from *source
+}
+
+func (d decompressing) Read(b []byte) (int, error) {
+	n, err := d.Reader.Read(b)
+	if err != nil && (err != io.EOF || d.from.err != nil) {
+		err = d.from.blame(err)
+	}
+	return n, err
 }
 
 // parse reserves what the library will allocate, which can be a hundred times the message.
@@ -100,7 +126,7 @@ func parse(message []byte, protobuf bool, account *budget.Account) (pmetricotlp.
 		err = unmarshal(message)
 	}
 	if err != nil {
-		return request, fmt.Errorf("the body is not an OTLP request for metrics: %v", err)
+		return request, decode.Malformed("the body is not an OTLP request for metrics: %v", err)
 	}
 	return request, nil
 }
