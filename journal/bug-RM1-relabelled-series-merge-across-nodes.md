@@ -22,3 +22,5 @@ The query nodes' memory is deleted. Before cluster version 4 no label is changed
 
 **Cost.** The shard cannot tell a backfill's samples from an unchanged series'. So a changed series that begins within 5 minutes of its last imported sample is refused until those have passed.
 `TestStoredSamplesOfRelabelledSeriesNeverOverlap` checks the rule with random senders, resends and restarts.
+
+That rule was [replaced](1190-let-a-series-have-tenures.md) before any release had it.

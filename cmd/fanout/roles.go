@@ -100,7 +100,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	memoryPath := filepath.Join(n.data, feed.MemoryFile)
 	var started atomic.Pointer[query.Node] // The file is read first, so that nothing is served without it.
 	overridden, err := overrides.Open(overrides.Config{
-		Path: f.overridesPath, CopyPath: filepath.Join(n.data, "overrides.yaml"), HasTenants: f.access.HasTenants, Logger: n.log,
+		Path: f.overridesPath, CopyPath: filepath.Join(n.data, "overrides.yaml"), HasTenants: f.access.HasTenants, Bytes: int64(n.memory) / 32, Logger: n.log,
 		Settings: func() settings.Settings {
 			if reads := started.Load(); reads != nil {
 				return reads.Settings()

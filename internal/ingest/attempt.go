@@ -85,7 +85,7 @@ func encodedBytes(parts []*part) (size int) {
 
 // encode returns a batch of parts.
 func (l *shardQueue) encode(parts []*part) []byte {
-	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts), Placement: placementOf(parts), Relabelled: relabelledOf(parts)}
+	origin := write.Origin{Backfill: l.backfill, After: l.after(parts), Again: l.again, InRound: l.inRound, Range: parts[0].Hashes, Pulses: pulsesOf(parts), Exemplars: exemplarsOf(parts), Placement: placementOf(parts), Relabelled: l.relabelledOf(parts)}
 	batch := write.NewBatch(l.shard, origin, encodedBytes(parts))
 	for _, p := range parts {
 		p.appendTo(batch)

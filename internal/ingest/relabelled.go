@@ -1,6 +1,9 @@
 package ingest
 
-import "github.com/fanoutdb/fanout/internal/cluster/write"
+import (
+	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
+)
 
 // sentAsBytes is what a request holds for each series up to the last that relabelling has changed, with the slack of a growing slice.
 const sentAsBytes = 10
@@ -18,15 +21,15 @@ func (r *request) sentHash(series int32) uint64 {
 }
 
 // relabelledOf returns the write.Origin.Relabelled of a batch.
-func relabelledOf(parts []*part) (list *write.Relabelled) {
-	first := 0
+func (l *shardQueue) relabelledOf(parts []*part) *write.Relabelled {
+	if l.backfill || l.router.version() < version.V5 {
+		return nil
+	}
+	list, first := new(write.Relabelled), 0
 	for _, p := range parts {
 		if len(p.request.sentHashes) > 0 {
 			for n, s := range p.samples() {
 				if hash := p.request.sentHash(s.series); hash != 0 {
-					if list == nil {
-						list = new(write.Relabelled)
-					}
 					list.Records, list.SentAs = append(list.Records, uint32(first+n)), append(list.SentAs, hash)
 				}
 			}

@@ -39,6 +39,7 @@ type Config struct {
 	CopyPath   string // where the last good file is kept, for a start with a bad one
 	HasTenants bool
 	Settings   func() settings.Settings
+	Bytes      int64 // for telling which series relabelling merges, before cluster version 5
 	Logger     *slog.Logger
 }
 
@@ -107,7 +108,7 @@ func (f *File) load(text []byte, err error) error {
 	if err != nil {
 		return err
 	}
-	o.prepareRelabelling()
+	o.prepareRelabelling(old.Overrides, f.config.Bytes)
 	next := &state{Overrides: o, text: text, hash: fmt.Sprintf("%016x", xxhash.Sum64(o.Text()))}
 	f.state.Store(next)
 	for _, listener := range f.listeners {

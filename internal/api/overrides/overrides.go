@@ -111,6 +111,9 @@ func Parse(text []byte) (*Overrides, error) {
 	if typed.HasLaterDocuments(text) {
 		return nil, errors.New("it has more than one document: put all tenants under one overrides")
 	}
+	if err := o.emptyBareKeys(text); err != nil {
+		return nil, err
+	}
 	for _, name := range slices.Sorted(maps.Keys(o.Tenants)) {
 		if _, err := tenant.ParseName(name); err != nil {
 			return nil, err
@@ -227,20 +230,4 @@ func (t *Tenant) InForce(limits settings.Limits, retention time.Duration, flags 
 		panic(err) // as in Text
 	}
 	return shown
-}
-
-// prepareRelabelling gives each tenant that needs one a Relabeller.
-func (o *Overrides) prepareRelabelling() {
-	for _, t := range o.Tenants {
-		if len(t.rules())+len(t.DropLabels) > 0 {
-			t.relabeller = decode.NewRelabeller(t.rules(), t.DropLabels)
-		}
-	}
-}
-
-func (t *Tenant) rules() []*relabel.Config {
-	if t.Relabelling != nil && !*t.Relabelling {
-		return nil
-	}
-	return t.Relabel
 }

@@ -28,7 +28,7 @@ const (
 	Crowded   = Deleted + 2 // its key has filled its quota here
 	Full      = Deleted + 3 // a limit on series would refuse it here, and its key may yet get another window
 
-	// Merged means that relabelling has given the series the labels of another, or another its labels. It needs cluster version 4.
+	// Merged means that relabelling has given the series the labels of another, or another its labels. It needs cluster version 5.
 	Merged = Full + 1
 
 	// Reasons is one more than the last.

@@ -49,7 +49,7 @@ type Origin struct {
 	Exemplars *exemplarspb.List
 	// Placement is nil if no series in the batch has a row, and the cluster's epoch is 0. It needs cluster version 4.
 	Placement *Placement
-	// Relabelled is nil if no rule has changed the labels of any record. It needs cluster version 4.
+	// Relabelled is nil in a backfill and before cluster version 5, and then the shard does not look for merged series.
 	Relabelled *Relabelled
 }
 

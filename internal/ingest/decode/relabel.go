@@ -10,7 +10,6 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/topology"
-	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/metadata"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -22,12 +21,24 @@ import (
 type Relabeller struct {
 	rules      []*relabel.Config
 	dropLabels []string
-	changes    bool // or else the rules only keep or drop whole series
+	tenant     string
+	claims     *claims // nil if the rules only keep or drop whole series
 }
 
-// NewRelabeller takes valid rules, and the labels to drop after those.
-func NewRelabeller(rules []*relabel.Config, dropLabels []string) *Relabeller {
-	return &Relabeller{rules: rules, dropLabels: dropLabels, changes: len(dropLabels) > 0 || slices.ContainsFunc(rules, changesLabels)}
+// tenantLabel has the tenant's name while the rules run, as in Mimir.
+const tenantLabel = "__meta_tenant_id"
+
+// NewRelabeller takes a tenant's name, its valid rules, the labels to drop after those, and the memory for its claims.
+// It carries on from the tenant's last Relabeller, unless that is nil.
+func NewRelabeller(tenant string, rules []*relabel.Config, dropLabels []string, bytes int64, last *Relabeller) *Relabeller {
+	r := &Relabeller{tenant: tenant, rules: rules, dropLabels: dropLabels}
+	if len(dropLabels) > 0 || slices.ContainsFunc(rules, changesLabels) {
+		if r.claims = new(claims); last != nil && last.claims != nil {
+			r.claims = last.claims
+		}
+		r.claims.resize(bytes)
+	}
+	return r
 }
 
 func changesLabels(rule *relabel.Config) bool {
@@ -59,7 +70,8 @@ const (
 type relabelling struct {
 	Sink
 	*Relabeller
-	dropped *Dropped
+	dropped  *Dropped
+	claimant claimant
 
 	// These are of the current series.
 	fate   fate
@@ -90,16 +102,23 @@ func (r *relabelling) StartSeries(s *Series) error {
 	}
 	before := r.scratch.Labels()
 	r.builder.Reset(before)
+	if len(r.rules) > 0 {
+		r.builder.Set(tenantLabel, r.tenant)
+	}
 	if !relabel.ProcessBuilder(r.builder, r.rules...) {
 		r.fate = dropped
 		return r.Spell(s.Taken)
 	}
-	if !r.changes || s.Version < version.V4 { // Before that, no shard could tell that two series merge.
+	if r.claims == nil {
 		return r.Sink.StartSeries(s)
+	}
+	if len(r.rules) > 0 {
+		r.builder.Set(tenantLabel, before.Get(tenantLabel))
 	}
 	after := r.builder.Del(r.dropLabels...).Labels()
 	r.Account().Litter(int64(before.ByteSize() + after.ByteSize()))
 	if labels.Equal(before, after) {
+		r.claimant.start(s, s)
 		return r.Sink.StartSeries(s)
 	}
 	if r.change(after); r.result.Flaw != "" {
@@ -107,6 +126,7 @@ func (r *relabelling) StartSeries(s *Series) error {
 		return r.Spell(s.Taken)
 	}
 	r.fate, r.result.SentAs = changed, xxhash.Sum64(s.Key)|1
+	r.claimant.start(s, &r.result)
 	return r.Sink.StartSeries(&r.result)
 }
 
@@ -135,6 +155,10 @@ func (r *relabelling) Add(t int64, f float64, histogram []byte) error {
 	case r.fate == flawed:
 		r.Invalid(func() string {
 			return fmt.Sprintf("series %s: after the tenant's relabelling, %s", r.sent, r.result.Flaw)
+		})
+	case r.claims != nil && r.sent.Flaw == "" && !r.claimant.admit(r.claims, t, f, histogram):
+		r.Invalid(func() string {
+			return fmt.Sprintf("series %s: the tenant's relabelling would merge it with another as %s: drop the whole series, or keep a label that tells them apart", r.sent, &r.result)
 		})
 	default:
 		return r.Sink.Add(t, f, histogram)

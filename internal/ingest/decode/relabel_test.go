@@ -2,12 +2,14 @@ package decode
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
+	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 	"go.yaml.in/yaml/v3"
@@ -44,10 +46,10 @@ func relabellerOf(t testing.TB, rules string, dropLabels ...string) *Relabeller 
 	for _, c := range configs {
 		require.NoError(t, c.Validate(model.UTF8Validation))
 	}
-	return NewRelabeller(configs, dropLabels)
+	return NewRelabeller("team", configs, dropLabels, 1<<20, nil)
 }
 
-// sendThrough makes one request of samples such as "name a=1 b=2", at some second.
+// sendThrough makes one request of samples such as "name a=1 b=2", at some second. One that ends in "!" is a stale marker.
 func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (out *storingSink, dropped Dropped) {
 	out = new(storingSink)
 	d := New(r.Before(out, &dropped), Source{HA: []HALabelPair{{Replica: "replica", Cluster: "cluster"}}, Version: version.V4, Owner: "team"})
@@ -56,6 +58,9 @@ func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (o
 			var sent []labels.Label
 			labelsOfWords(text).Range(func(l labels.Label) { sent = append(sent, l) })
 			s := Sample{Labels: sent, T: 1000 * second}
+			if strings.HasSuffix(text, "!") {
+				s.F = math.Float64frombits(value.StaleNaN)
+			}
 			require.NoError(t, d.Add(&s))
 		}
 		return nil
@@ -64,7 +69,7 @@ func sendThrough(t *testing.T, r *Relabeller, second int64, series ...string) (o
 }
 
 func labelsOfWords(text string) labels.Labels {
-	return labels.FromStrings(strings.FieldsFunc("__name__="+text, func(c rune) bool { return c == ' ' || c == '=' })...)
+	return labels.FromStrings(strings.FieldsFunc("__name__="+text, func(c rune) bool { return c == ' ' || c == '=' || c == '!' })...)
 }
 
 func TestRelabelledSeriesAreStoredAsIfTheyHadBeenSentSo(t *testing.T) {
@@ -93,6 +98,34 @@ func TestRelabellingCannotMakeASeriesThatCouldNotBeSent(t *testing.T) {
 	}
 }
 
+func TestRelabellingMergesNoSeriesThatAreSentAtOnce(t *testing.T) {
+	type request struct {
+		second int64
+		series string // with commas between them
+		stored int
+	}
+	for name, story := range map[string][]request{
+		"in one request":        {{0, "a pod=1,a pod=2", 1}, {15, "a pod=1,a pod=2", 0}},
+		"in several":            {{0, "a pod=1", 1}, {1, "a pod=2", 0}, {15, "a pod=1", 0}, {290, "a pod=1", 0}, {305, "a pod=1", 1}},
+		"beside an unchanged":   {{0, "a,a pod=1", 1}, {15, "a pod=1", 1}, {16, "a", 1}, {30, "a pod=1", 0}, {31, "a", 1}},
+		"after an unchanged":    {{0, "a pod=1!", 1}, {15, "a", 1}, {30, "a!", 1}, {31, "a pod=1", 1}},
+		"after a silence":       {{0, "a pod=1", 1}, {301, "a pod=2", 1}, {0, "a pod=1", 1}, {316, "a pod=2", 1}},
+		"after a marker":        {{0, "a pod=1", 1}, {15, "a pod=1!", 1}, {16, "a pod=2", 1}, {15, "a pod=1!", 1}, {31, "a pod=2", 1}},
+		"before a late marker":  {{0, "a pod=1", 1}, {16, "a pod=2", 0}, {15, "a pod=1!", 1}, {31, "a pod=2", 1}},
+		"once a rival has gone": {{0, "a pod=1", 1}, {1, "a pod=2", 0}, {16, "a pod=2!", 0}, {30, "a pod=1", 1}},
+		"different series":      {{0, "a pod=1,b pod=1,a pod=1 n=1", 3}, {15, "a pod=1", 1}},
+	} {
+		r := relabellerOf(t, "", "pod")
+		for i, step := range story {
+			series := strings.Split(step.series, ",")
+			got, _ := sendThrough(t, r, step.second, series...)
+			require.Len(t, got.stored, step.stored, "%s: request %d", name, i)
+			require.Len(t, got.refused, len(series)-step.stored, "%s: request %d", name, i)
+			r = NewRelabeller("team", nil, r.dropLabels, 1<<20, r) // as after a change of the file
+		}
+	}
+}
+
 func TestAChangedSeriesSaysWhatItWasSentAs(t *testing.T) {
 	got, _ := sendThrough(t, relabellerOf(t, "", "pod"), 0, "a pod=1", "a", "a pod=2", "a pod=1")
 	first, second := got.sentAs[0], got.sentAs[2]
@@ -101,15 +134,40 @@ func TestAChangedSeriesSaysWhatItWasSentAs(t *testing.T) {
 	require.NotZero(t, second)
 }
 
-func TestNoLabelIsChangedBeforeShardsCanTellAMerge(t *testing.T) {
-	out, dropped := new(storingSink), new(Dropped)
-	d := New(relabellerOf(t, "[{source_labels: [pod], regex: '2', action: drop}]", "pod").Before(out, dropped), Source{Version: version.V3})
-	for _, pod := range []string{"1", "2"} {
-		require.NoError(t, d.Add(&Sample{Labels: []labels.Label{{Name: "__name__", Value: "a"}, {Name: "pod", Value: pod}}}))
+func TestRulesSeeTheTenantsName(t *testing.T) {
+	r := relabellerOf(t, `
+- {source_labels: [owner], target_label: __meta_tenant_id, action: keepequal}
+- {source_labels: [__name__, __meta_tenant_id], regex: b;(.+), target_label: tenant}`)
+	got, dropped := sendThrough(t, r, 1, "a owner=team", "b owner=team", "c owner=other")
+	want, _ := sendThrough(t, nil, 1, "a owner=team", "b owner=team tenant=team")
+	require.Equal(t, want.stored, got.stored)
+	require.Zero(t, got.sentAs[0])
+	require.Equal(t, Dropped{Floats: 1}, dropped)
+}
+
+func TestAtVersion5ClaimsOnlyKeepOutWhatTheyDidBefore(t *testing.T) {
+	r := relabellerOf(t, "", "pod")
+	sendThrough(t, r, 0, "a pod=1", "a", "b pod=1")
+	stored := func(second int64, name, pod string) bool {
+		out := new(storingSink)
+		d := New(r.Before(out, new(Dropped)), Source{Version: version.V5, Owner: "team"})
+		require.NoError(t, d.Add(&Sample{Labels: []labels.Label{{Name: "__name__", Value: name}, {Name: "pod", Value: pod}}, T: 1000 * second}))
+		return len(out.stored) == 1
 	}
-	require.Equal(t, []uint64{0}, out.sentAs)
-	require.Contains(t, out.stored[0], "pod")
-	require.Equal(t, 1, dropped.Floats)
+	require.False(t, stored(15, "a", "1"))
+	require.True(t, stored(15, "b", "2"))
+	require.True(t, stored(901, "a", "1"))
+}
+
+func TestClaimsStayWithinTheirMemory(t *testing.T) {
+	var c claims
+	c.resize(100 * claimBytes)
+	for i := range uint64(1000) {
+		require.True(t, c.admit(i+1, i, 0, false))
+		require.True(t, c.admit(0, 0, 0, false))
+	}
+	require.LessOrEqual(t, len(c.newer)+len(c.older), 100)
+	require.False(t, c.admit(0, 1, 0, false), "one that is in use stays")
 }
 
 // BenchmarkRelabelling gives the time to decode one series of remote write, with each kind of rule.

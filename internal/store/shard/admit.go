@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/fanoutdb/fanout/internal/base/placement"
@@ -37,7 +38,7 @@ type entryWriter struct {
 	records int          // that have been applied
 	single  write.Record // of a row
 
-	relabelledPassed int // see nextRelabelled
+	judging judging
 
 	// The series of the current record: its labels until it has an id.
 	key    []byte
@@ -106,7 +107,7 @@ func (a *entryWriter) run(encoded []byte) error {
 	if a.stored > 0 && a.key == nil && !a.Backfill {
 		a.probe(a.id, lastT)
 	}
-	if err := reader.Err(); err != nil || a.Exemplars == nil {
+	if err := cmp.Or(reader.Err(), a.judgeEarly()); err != nil || a.Exemplars == nil {
 		return err
 	}
 	return a.storeExemplars()
@@ -198,6 +199,11 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 	if mayStore, reason, err := a.checkHold(r); !mayStore {
 		return reason, err
 	}
+	return a.storeHeld(r)
+}
+
+// storeHeld is the rest of store, for a series that has an id and takes the record.
+func (a *entryWriter) storeHeld(r *write.Record) (write.Reason, error) {
 	if a.Backfill {
 		a.summarizeBackfill(r.T)
 	}

@@ -74,7 +74,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.db.BeginEntry(e.Index)
 	m.timeline.begin(a.header.proposer, e.Recovery != m.recovery)
-	m.reach(m.versionAfter(a.header))
+	m.reach(m.versionAfter(a.header), e.Stamp)
 	m.noteRestore(e)
 	if err := m.adopt(a.offered); err != nil {
 		return nil, fmt.Errorf("log entry %d: %w", e.Index, err)
@@ -115,6 +115,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	m.nameLate()
 	a.noteColdChanges()
+	a.noteUntoldChanges()
 	if len(m.changes.Pending()) == 0 {
 		m.written.Store(written)
 	}

@@ -66,7 +66,7 @@ func (m *Machine) fitExtras() {
 	if m.exemplars.Bytes() > 0 {
 		m.exemplars.Trim(m.exemplarLimit())
 	}
-	switch more := copies*m.exemplars.Bytes() + holdBytes*int64(len(m.holds.byID)) - m.extraBytes; {
+	switch more := copies*m.exemplars.Bytes() + m.holds.bytes() - m.extraBytes; {
 	case more < 0:
 		m.config.Extras.Release(-more)
 		m.extraBytes += more

@@ -7,10 +7,16 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 var staleMarker = math.Float64frombits(value.StaleNaN)
@@ -30,37 +36,55 @@ func (l *leader) relabelledEntry(records []write.Record, sentAs []uint64) []byte
 	return entry
 }
 
+// sendRelabelled commits samples at some second. Each has its series' name, its hash as a digit, and "!" if it is a stale marker.
+func (l *leader) sendRelabelled(at int64, texts string) (sent int, _ []write.Refusal) {
+	var records []write.Record
+	var sentAs []uint64
+	for text := range strings.FieldsSeq(texts) {
+		r := float(text[:1], epoch+at*second, 1)
+		if text[0] == 'h' {
+			r.Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "h", pairs.StoredLabel, pairs.Source{Group: 1, Sender: "s"}.Value()))
+		}
+		if strings.HasSuffix(text, "!") {
+			r.F = staleMarker
+		}
+		records, sentAs = append(records, r), append(sentAs, uint64(text[1]-'0'))
+	}
+	return len(records), l.commit(l.relabelledEntry(records, sentAs)).receipt.Refusals
+}
+
+func newLeaderAt(t *testing.T, v version.Cluster) *leader {
+	l := newLeader(t, testLimits)
+	l.change(func(s *settings.Settings) { s.ClusterVersion = v })
+	return l
+}
+
 func TestRelabellingMergesNoSeriesThatAreSentAtOnce(t *testing.T) {
 	type request struct {
 		second  int64
-		samples string // each has the series' name, its hash as a digit, and "!" if it is a stale marker
+		samples string
 		stored  int
 	}
 	for name, story := range map[string][]request{
-		"in one request":        {{0, "a1 a2", 1}, {15, "a1 a2", 0}},
-		"in several":            {{0, "a1", 1}, {1, "a2", 0}, {15, "a1", 0}, {290, "a1", 0}, {305, "a1", 1}, {0, "a1", 1}},
-		"beside an unchanged":   {{0, "a0 a1", 1}, {15, "a1", 0}, {16, "a0", 1}, {30, "a1", 0}, {31, "b0 a0 c0", 3}},
-		"before an unchanged":   {{0, "a1 b0", 2}, {15, "b0 a0", 1}, {16, "a1", 0}, {317, "a0", 1}},
-		"after an unchanged":    {{0, "a0 b0", 2}, {15, "a0! b0", 2}, {16, "a1 b1", 1}, {316, "b1", 1}},
-		"after a silence":       {{0, "a1", 1}, {301, "a2", 1}, {0, "a1", 1}, {1, "a1", 0}, {316, "a2", 1}},
-		"after a marker":        {{0, "a1", 1}, {15, "a1!", 1}, {0, "a1", 1}, {16, "a2", 1}, {15, "a1!", 1}, {31, "a2", 1}},
-		"before a late marker":  {{0, "a1", 1}, {16, "a2", 0}, {15, "a1!", 1}, {16, "a2", 0}, {31, "a2", 1}, {16, "a2", 0}},
-		"once a rival has gone": {{0, "a1", 1}, {1, "a2", 0}, {17, "a1", 0}, {16, "a2!", 0}, {17, "a1", 0}, {30, "a1", 1}},
-		"different series":      {{0, "a1 b1 c2", 3}, {15, "a1", 1}},
+		"in one request":         {{0, "a1 a2", 1}, {15, "a2 a1", 1}},
+		"in several":             {{0, "a1", 1}, {1, "a2", 0}, {15, "a1", 1}, {16, "a2", 0}, {290, "a1", 1}, {0, "a1", 1}},
+		"the second is earlier":  {{7, "a1", 1}, {0, "a2", 0}, {15, "a2", 0}, {22, "a1", 1}},
+		"beside an unchanged":    {{0, "a0 a1", 1}, {15, "a1", 0}, {16, "a0", 1}, {30, "a1", 0}, {31, "b0 a0 c0", 3}},
+		"before an unchanged":    {{0, "a1 b0", 2}, {15, "b0 a0", 1}, {16, "a1", 1}, {316, "a0", 0}, {317, "a0", 1}},
+		"after an unchanged":     {{0, "a0 b0", 2}, {15, "a0! b0", 2}, {16, "a1 b1", 1}, {316, "b1", 1}},
+		"after a silence":        {{0, "a1", 1}, {301, "a2", 1}, {0, "a1", 1}, {1, "a1", 1}, {316, "a2", 1}, {317, "a1", 0}},
+		"after a marker":         {{0, "a1", 1}, {15, "a1!", 1}, {0, "a1", 1}, {16, "a2", 1}, {15, "a1!", 1}, {31, "a2", 1}},
+		"in the marker's scrape": {{0, "a1 b0", 2}, {15, "a2 b1 c0 a1! b0!", 5}, {15, "a2 b1 c0 a1! b0!", 5}, {30, "a2 b1", 2}},
+		"before a late marker":   {{0, "a1", 1}, {16, "a2", 0}, {15, "a1!", 1}, {16, "a2", 0}, {31, "a2", 1}, {16, "a2", 0}},
+		"the successor is first": {{300, "a2", 1}, {0, "a1", 1}, {315, "a2", 1}, {270, "a1", 1}, {285, "a1!", 1}, {290, "a2", 1}},
+		"so is an unchanged one": {{300, "a0", 1}, {0, "a1", 1}, {285, "a1", 1}, {301, "a1", 0}},
+		"in an HA sender's copy": {{0, "h1", 1}, {1, "h2", 0}, {17, "h1", 0}, {16, "h2!", 0}, {17, "h1", 0}, {30, "h1", 1}, {0, "h1", 1}},
+		"different series":       {{0, "a1 b1 c2", 3}, {15, "a1", 1}},
 	} {
-		l := newLeader(t, testLimits)
+		l := newLeaderAt(t, version.V5)
 		for i, step := range story {
-			var records []write.Record
-			var sentAs []uint64
-			for text := range strings.FieldsSeq(step.samples) {
-				r := float(text[:1], epoch+step.second*second, 1)
-				if strings.HasSuffix(text, "!") {
-					r.F = staleMarker
-				}
-				records, sentAs = append(records, r), append(sentAs, uint64(text[1]-'0'))
-			}
-			refusals := l.commit(l.relabelledEntry(records, sentAs)).receipt.Refusals
-			require.Len(t, refusals, len(records)-step.stored, "%s: request %d", name, i)
+			records, refusals := l.sendRelabelled(step.second, step.samples)
+			require.Len(t, refusals, records-step.stored, "%s: request %d", name, i)
 			for _, refusal := range refusals {
 				require.Equal(t, write.Merged, refusal.Reason)
 			}
@@ -75,7 +99,7 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 	takeovers := 0
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 1))
-		l, follower := newLeader(t, testLimits), found(t, testLimits)
+		l, follower := newLeaderAt(t, version.V5), found(t, testLimits)
 		type sample struct {
 			t        int64
 			sentAs   uint64
@@ -103,20 +127,23 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 			if before, isResend := accepted[s]; isResend {
 				require.Equal(t, before, ok, "seed %d: a resend has the first one's fate", seed)
 			} else if ok {
-				stored = append(stored, s)
+				// It goes on from a sample of its own, or from one that has ended. It does not begin just before another's.
+				place, _ := slices.BinarySearchFunc(stored, s.t, func(other sample, t int64) int { return int(other.t - t) })
+				goesOn := place > 0 && stored[place-1].sentAs == s.sentAs
+				if place > 0 && !goesOn {
+					takeovers++
+					require.True(t, stored[place-1].isMarker || s.t-stored[place-1].t > lookback, "seed %d: %v follows %v", seed, s, stored[place-1])
+				}
+				if place < len(stored) && stored[place].sentAs != s.sentAs && !goesOn {
+					require.GreaterOrEqual(t, stored[place].t-s.t, int64(together), "seed %d: %v precedes %v", seed, s, stored[place])
+				}
+				stored = slices.Insert(stored, place, s)
 			}
 			sent, accepted[s] = append(sent, s), ok
 			follower = l.disturb(follower, random.IntN(60))
 			for _, e := range l.log[follower.applied:] {
 				_, err := follower.Apply(e)
 				require.NoError(t, err)
-			}
-		}
-		slices.SortFunc(stored, func(a, b sample) int { return int(a.t - b.t) })
-		for i := 1; i < len(stored); i++ {
-			if before, s := stored[i-1], stored[i]; before.sentAs != s.sentAs {
-				takeovers++
-				require.True(t, before.isMarker || s.t-before.t > lookback, "seed %d: %v follows %v", seed, s, before)
 			}
 		}
 		require.Len(t, contents(t, l.Machine), len(stored), "seed %d", seed)
@@ -127,4 +154,49 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 		require.Zero(t, l.holds, "holds lapse")
 	}
 	require.Greater(t, takeovers, 40)
+}
+
+func TestASuccessorsFirstSampleStandsInPlaceOfTheMarker(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	l.sendRelabelled(0, "a1")
+	l.sendRelabelled(15, "a2 a1!")
+	found, err := l.db.Check(0, epoch+15*second, 1)
+	require.NoError(t, err)
+	require.Equal(t, samples.Duplicate, found)
+}
+
+func TestAChangedSeriesGoesOnFromSamplesOfUnknownOrigin(t *testing.T) {
+	l := newLeaderAt(t, version.V4)
+	untold := func(origin write.Origin, r write.Record) {
+		var batch write.RecordWriter
+		batch.Write(&r)
+		origin.After = l.now
+		entry, _, err := l.prepare(batch.B, origin)
+		require.NoError(t, err)
+		require.Empty(t, l.commit(entry).receipt.Refusals)
+		checkpoint(t, l.Machine)
+		require.NoError(t, l.load())
+	}
+	refused := func(at int64, texts string) int {
+		_, refusals := l.sendRelabelled(at, texts)
+		return len(refusals)
+	}
+	untold(write.Origin{}, float("a", epoch, 1))
+	l.change(func(s *settings.Settings) { s.ClusterVersion = version.V5 })
+	require.Zero(t, refused(15, "a1 b0"), "after the upgrade")
+	require.Equal(t, 2, refused(16, "a2 b1"), "a newer series is judged at once")
+	untold(write.Origin{}, float("a", epoch+30*second, 1)) // from a query node that has yet to hear of the upgrade
+
+	l.wait(11 * minute)
+	untold(write.Origin{Backfill: true}, float("c", l.now, 1))
+	require.Zero(t, refused(11*60+15, "c1 d0"), "after an import")
+	require.Equal(t, 1, refused(11*60+16, "d1"))
+}
+
+func TestKnownASuccessorThatOvertakesTheMarkerIsStored(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	l.sendRelabelled(0, "a1")
+	_, refusals := l.sendRelabelled(16, "a2")
+	l.sendRelabelled(15, "a1!")
+	known.Bug(t, "SE2", func(t known.T) { require.Empty(t, refusals) })
 }

@@ -115,6 +115,7 @@ type Machine struct {
 	summarizer summarizer
 
 	holds      holdTable
+	untold     untold
 	exemplars  exemplars.Ring
 	extraBytes int64 // reserved of config.Extras
 

@@ -151,10 +151,16 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if !r.machine.shown.Load().owned.Takes(origin.Range) { // Apply checks again
 		return write.Receipt{Moved: true}, nil
 	}
-	if len(origin.Pulses) > 0 || origin.Exemplars != nil || origin.Placement != nil || origin.Relabelled != nil {
+	if len(origin.Pulses) > 0 || origin.Exemplars != nil || origin.Placement != nil {
 		if err := r.checkV4(); err != nil {
 			return write.Receipt{}, err
 		}
+	}
+	if r.machine.Version() < version.V5 {
+		if len(origin.Relabelled.GetRecords()) > 0 {
+			return write.Receipt{}, failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V5)
+		}
+		origin.Relabelled = nil
 	}
 	prepared := r.group.Preparing()
 	entry, unknown, err := r.machine.prepare(batch, origin)

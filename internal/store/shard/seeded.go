@@ -25,7 +25,7 @@ func SeedPlacement(dir string, owner Owner, owned topology.Range, s settings.Set
 		}
 	}
 	return editState(dir, Config{Owner: owner, FirstRange: owned}, func(m *Machine) {
-		m.reach(s.ClusterVersion)
+		m.reach(s.ClusterVersion, m.stamp)
 		m.fence.adopt(0, rows)
 		if owner.Shard == settings.DecidingShard {
 			m.settings = s

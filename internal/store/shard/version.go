@@ -2,6 +2,7 @@ package shard
 
 import (
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
@@ -27,14 +28,18 @@ func (m *Machine) versionAfter(h header) version.Cluster {
 }
 
 // reach gives the shard the version of the entry that is being applied. A rise is followed by a checkpoint.
-func (m *Machine) reach(next version.Cluster) {
+func (m *Machine) reach(next version.Cluster, stamp int64) {
 	if m.reached != 0 && next > m.reached {
 		m.upgradedAt.Store(m.applied + 1)
 	}
 	if m.reached == version.V1 && next > version.V1 {
 		m.inheritElections()
 	}
+	before := m.reached
 	m.reached = next
+	if before < version.V5 {
+		m.noteUntold(stamp + write.MaxAhead.Milliseconds())
+	}
 	m.showVersion()
 }
 

@@ -48,7 +48,7 @@ type Header struct {
 	Handover      bool                   `protobuf:"varint,42,opt,name=handover,proto3" json:"handover,omitempty"`                         // likewise
 	Confirmed     bool                   `protobuf:"varint,43,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                       // likewise
 	AbsentAsOf    uint64                 `protobuf:"varint,70,opt,name=absent_as_of,json=absentAsOf,proto3" json:"absent_as_of,omitempty"` // likewise
-	Relabelled    *write.Relabelled      `protobuf:"bytes,80,opt,name=relabelled,proto3" json:"relabelled,omitempty"`                      // likewise
+	Relabelled    *write.Relabelled      `protobuf:"bytes,80,opt,name=relabelled,proto3" json:"relabelled,omitempty"`                      // from cluster version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -64,7 +64,7 @@ type State struct {
 	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                              // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
 	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                // likewise; only in the shard that decides the settings
 	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                    // likewise, once the cluster has had a local retention
-	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                  // likewise, while it has relabelled series
+	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                  // from cluster version 5
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -340,8 +340,11 @@ func (x *State) GetHolds() *Holds {
 type Holds struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	SentAs        []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // beside ids
-	Times         []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // four for each id: since, refused, holder and rivals
+	Tenures       []uint32               `protobuf:"varint,4,rep,packed,name=tenures,proto3" json:"tenures,omitempty"`              // how many each id has
+	SentAs        []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // of each tenure
+	Times         []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // for each id: since, refused from and refused to; then first, last, rivals and barred for each of its tenures
+	UntoldIds     uint32                 `protobuf:"varint,5,opt,name=untold_ids,json=untoldIds,proto3" json:"untold_ids,omitempty"`
+	UntoldThrough int64                  `protobuf:"varint,6,opt,name=untold_through,json=untoldThrough,proto3" json:"untold_through,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +386,13 @@ func (x *Holds) GetIds() []uint32 {
 	return nil
 }
 
+func (x *Holds) GetTenures() []uint32 {
+	if x != nil {
+		return x.Tenures
+	}
+	return nil
+}
+
 func (x *Holds) GetSentAs() []uint64 {
 	if x != nil {
 		return x.SentAs
@@ -395,6 +405,20 @@ func (x *Holds) GetTimes() []int64 {
 		return x.Times
 	}
 	return nil
+}
+
+func (x *Holds) GetUntoldIds() uint32 {
+	if x != nil {
+		return x.UntoldIds
+	}
+	return 0
+}
+
+func (x *Holds) GetUntoldThrough() int64 {
+	if x != nil {
+		return x.UntoldThrough
+	}
+	return 0
 }
 
 type Grace struct {
@@ -1923,11 +1947,15 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
 	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06graces\x12'\n" +
 	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04cold\x12*\n" +
-	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"H\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"\xa8\x01\n" +
 	"\x05Holds\x12\x10\n" +
-	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x17\n" +
+	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x18\n" +
+	"\atenures\x18\x04 \x03(\rR\atenures\x12\x17\n" +
 	"\asent_as\x18\x02 \x03(\x06R\x06sentAs\x12\x14\n" +
-	"\x05times\x18\x03 \x03(\x10R\x05times\"7\n" +
+	"\x05times\x18\x03 \x03(\x10R\x05times\x12\x1d\n" +
+	"\n" +
+	"untold_ids\x18\x05 \x01(\rR\tuntoldIds\x12%\n" +
+	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xa9\x01\n" +
