@@ -17,6 +17,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/typed"
+	"github.com/fanoutdb/fanout/internal/cli/backup"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/store"
 )
@@ -168,7 +169,7 @@ func initCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 // onlyIf adds the flag of that name to a command that fills a data folder.
 func onlyIf(cmd *kingpin.CmdClause, data *string, fill func(context.Context) error) func(context.Context) error {
 	var marker string
-	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty.").
+	cmd.Flag("only-if", "For a step that runs before every start: succeed and do nothing, unless this file exists and the folder is empty or has an unfinished restore.").
 		PlaceHolder("FILE").SetValue(parsed(&marker, typed.Path))
 	return func(ctx context.Context) error {
 		if marker == "" {
@@ -180,8 +181,11 @@ func onlyIf(cmd *kingpin.CmdClause, data *string, fill func(context.Context) err
 			return err
 		}
 		entries, err := os.ReadDir(*data)
-		if len(entries) > 0 || err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err != nil && !errors.Is(err, os.ErrNotExist) {
 			return err
+		}
+		if len(entries) > 0 && !store.IsHalfRestored(*data) && !backup.IsHalfRestored(*data) {
+			return nil
 		}
 		return fill(ctx)
 	}

@@ -88,6 +88,13 @@ func (n *Node) closeSnapshot(_ context.Context, request []byte) ([]byte, error) 
 // restoringFile marks a folder whose samples are those of a restore that has not finished.
 const restoringFile = "restore.unfinished"
 
+// IsHalfRestored reports whether a restore into a folder was killed before it had made a store of it.
+func IsHalfRestored(dir string) bool {
+	_, markErr := os.Stat(filepath.Join(dir, restoringFile))
+	_, identityErr := os.Stat(filepath.Join(dir, identityFile))
+	return markErr == nil && errors.Is(identityErr, os.ErrNotExist)
+}
+
 // beginRestore refuses a folder that has any other samples. They may be all that is left of a store.
 func beginRestore(dir string) error {
 	mark := filepath.Join(dir, restoringFile)
@@ -123,7 +130,10 @@ func Restore(dir string, t *topology.Topology, name string, bases [][]byte, fill
 	if len(bases) < t.FirstShards() || len(bases) > len(t.Shards) {
 		return topology.ErrFirstShards(len(bases), t.FirstShards())
 	}
-	if err := checkNotFounded(dir); err != nil {
+	if IsHalfRestored(dir) {
+		err = os.RemoveAll(RaftDir(dir))
+	}
+	if err := cmp.Or(err, checkNotFounded(dir)); err != nil {
 		return err
 	}
 	if err := beginRestore(dir); err != nil {

@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"context"
 	"path/filepath"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/bucket"
+	"github.com/fanoutdb/fanout/internal/store/shard"
+	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
 // methodBucket carries a shardpb.BucketCall. Only stores may make it.
@@ -17,7 +20,7 @@ const methodBucket = "bucket"
 
 func (n *Node) openCache() {
 	if o := n.config.Bucket; o.Place != nil {
-		n.cache = mapped.NewCache(n.config.Dir, o.CacheBytes, o.Place)
+		n.cache = mapped.NewCache(n.config.Dir, o.CacheBytes, bucket.Source(o.Place, n.config.Logger))
 	}
 }
 
@@ -25,11 +28,20 @@ func (n *Node) errNoBucket() error {
 	return failure.New(failure.Unavailable, "%s has no --objstore.config-file", n.config.Name)
 }
 
+// bucketProblem is empty unless a replica needs a bucket, and the store has none. One that only fails is no problem of the store's.
+func (n *Node) bucketProblem(r *shard.Replica) string {
+	hasDays := func(p *shardpb.ColdPeriod) bool { return len(p.Days) > 0 }
+	if n.config.Bucket.Place == nil && (r.Settings().LocalRetention > 0 || slices.ContainsFunc(r.Cold().GetPeriods(), hasDays)) {
+		return "the cluster keeps cold days in a bucket, which this store cannot reach: restart it with the other stores' --objstore.config-file"
+	}
+	return ""
+}
+
 // startBucket starts the store's work on the bucket, if it has one.
 func (n *Node) startBucket() {
 	n.bucket = bucket.Start(bucket.Config{
-		Options: n.config.Bucket, Name: n.config.Name, Dir: filepath.Join(n.config.Dir, "bucket"), Cache: n.cache,
-		Replicas: n.Shards, Serving: n.serving, Topology: n.topology.Load, Now: n.config.Now, Logger: n.config.Logger, Registerer: n.config.Registerer,
+		Options: n.config.Bucket, Name: n.config.Name, Dir: filepath.Join(n.config.Dir, "bucket"), Note: filepath.Join(n.config.Dir, "bucket.marked"), Cache: n.cache,
+		Replicas: n.Shards, Serving: n.serving, Topology: n.topology.Load, Logger: n.config.Logger, Registerer: n.config.Registerer,
 		Call: func(ctx context.Context, store string, request []byte) ([]byte, error) {
 			peer := n.config.Peers.Apart(store)
 			defer peer.HangUp() // or else the two stores would ping each other for ever

@@ -244,7 +244,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 	for _, r := range f.node.Shards() {
 		contents := r.Samples().Contents()
 		status := r.Status() // first, so that the changes reach its safe time
-		report := feed.Replica{Shard: r.ID, History: status.History, Root: status.Root, Leader: status.Leader, Problem: f.node.problem(status, diskProblem), Progress: f.node.progress(status)}
+		report := feed.Replica{Shard: r.ID, History: status.History, Root: status.Root, Leader: status.Leader, Problem: f.node.problem(r, status, diskProblem), Progress: f.node.progress(status)}
 		report.SettingsVersion, report.Gap, report.GapEnd = status.SettingsVersion, status.Gap.Millis, status.Gap.End
 		report.Uptime, report.Timeline, report.Ancestors, report.Risk = r.Uptime(), r.Timeline(), status.Ancestors, status.Risk
 		report.SyncTime, report.Stalls, report.Stuck = status.SyncTime, status.Leader && status.SlowDisk, stuck

@@ -31,7 +31,7 @@ func (n *Node) Ready() error {
 	var all []error
 	diskProblem := n.diskProblem()
 	for _, r := range n.Shards() {
-		if problem := n.problem(r.Status(), diskProblem); problem != "" {
+		if problem := n.problem(r, r.Status(), diskProblem); problem != "" {
 			all = append(all, fmt.Errorf("shard %d on %s: %s", r.ID, n.config.Name, problem))
 		}
 	}
@@ -51,7 +51,7 @@ func (n *Node) hasHash(h topology.Hash) bool {
 
 // problem says why a replica could not take over the work of one of its peers, or is empty. Both
 // /-/ready and `fanout status` go by it.
-func (n *Node) problem(s shard.Status, diskProblem string) string {
+func (n *Node) problem(r *shard.Replica, s shard.Status, diskProblem string) string {
 	s.Problem = cmp.Or(s.Problem, diskProblem)
 	if problem := s.Explain(); problem != "" {
 		return problem
@@ -59,7 +59,7 @@ func (n *Node) problem(s shard.Status, diskProblem string) string {
 	if lag := time.Duration(s.Now-s.SafeTime) * time.Millisecond; lag > caughtUpWithin {
 		return fmt.Sprintf("%s, and is %s behind", n.progress(s).Shortfall(), lag.Round(time.Second))
 	}
-	return ""
+	return n.bucketProblem(r)
 }
 
 // A diskLook is what a report says of the disk.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 
 	"github.com/fanoutdb/fanout/internal/base/fsync"
@@ -28,6 +29,18 @@ func (c *Catalogue) RestoreStore(ctx context.Context, from place.Place, dir stri
 	return store.Restore(dir, t, name, c.bases(), func(shard int, dir string) error { return c.Shards[shard].fetch(ctx, from, dir) })
 }
 
+// scratchFolder has the shards that RestoreCluster has fetched.
+const scratchFolder = "restoring"
+
+// IsHalfRestored reports whether RestoreCluster was killed before it had made a cluster of a folder.
+func IsHalfRestored(dir string) bool {
+	entries, _ := os.ReadDir(dir)
+	_, err := os.Stat(filepath.Join(dir, launch.TopologyFile))
+	return errors.Is(err, os.ErrNotExist) && slices.ContainsFunc(entries, func(e os.DirEntry) bool {
+		return e.Name() == scratchFolder || store.IsHalfRestored(filepath.Join(dir, e.Name()))
+	})
+}
+
 // RestoreCluster makes a new cluster in dir, for `fanout up`. A shard is fetched once, and its replicas are hard links.
 func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir string) error {
 	if err := c.checkPresent(ctx, from); err != nil {
@@ -42,7 +55,7 @@ func (c *Catalogue) RestoreCluster(ctx context.Context, from place.Place, dir st
 	}
 	t.Shards, t.Splits = t.Shards[:len(c.Shards)], c.Splits
 	t.Record(nil)
-	scratch := filepath.Join(dir, "restoring")
+	scratch := filepath.Join(dir, scratchFolder)
 	fetchedTo := func(shard int) string { return store.SamplesDir(scratch, shard) }
 	fetch := make([]func() error, len(c.Shards))
 	for shard, s := range c.Shards {

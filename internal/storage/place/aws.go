@@ -3,6 +3,7 @@ package place
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
@@ -35,12 +37,13 @@ func openBucket(ctx context.Context, at typed.Location) (Place, error) {
 			return nil, fmt.Errorf("AWS_ENDPOINT_URL, or the profile's endpoint_url: %w", err)
 		}
 	}
-	if _, err := settings.Credentials.Retrieve(ctx); err != nil {
+	keys := awsCredentials{ctx, settings.Credentials}
+	if _, err := keys.Retrieve(); err != nil {
 		return nil, fmt.Errorf("no credentials for s3://%s: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE: %w", at.Bucket, err)
 	}
 	b := bucket{name: at.Bucket, prefix: at.Prefix, attempts: cmp.Or(settings.RetryMaxAttempts, defaultAttempts)}
 	options := &minio.Options{
-		Creds: credentials.New(awsCredentials{ctx, settings.Credentials}), Secure: endpoint.Scheme == "https",
+		Creds: credentials.New(keys), Secure: endpoint.Scheme == "https",
 		Region: settings.Region, MaxRetries: b.attempts, Transport: transport(settings),
 	}
 	if b.client, err = minio.New(endpoint.Host, options); err != nil || at.Region != "" || settings.Region == "" {
@@ -103,6 +106,9 @@ func (c watchedConn) Write(p []byte) (int, error) {
 	return c.Conn.Write(p)
 }
 
+// errCredentialProcess stands in for AWS's error, which quotes all that the program has printed, and so the keys.
+var errCredentialProcess = errors.New("the profile's credential_process has failed, or has printed something else than the JSON of current keys: run it by hand to see")
+
 // awsCredentials hands AWS's credentials to minio. AWS's provider caches and renews them.
 type awsCredentials struct {
 	ctx      context.Context
@@ -113,6 +119,9 @@ func (a awsCredentials) IsExpired() bool { return true }
 
 func (a awsCredentials) Retrieve() (credentials.Value, error) {
 	c, err := a.provider.Retrieve(a.ctx)
+	if _, ofProcess := errors.AsType[*processcreds.ProviderError](err); ofProcess {
+		err = errCredentialProcess
+	}
 	return credentials.Value{AccessKeyID: c.AccessKeyID, SecretAccessKey: c.SecretAccessKey, SessionToken: c.SessionToken, SignerType: credentials.SignatureV4}, err
 }
 

@@ -47,7 +47,7 @@ func (b bucket) GetRange(ctx context.Context, key string, offset, size int64, w 
 	if err := b.download(ctx, key, &d); err != nil || d.offset == d.end {
 		return err
 	}
-	return b.blame(key, errCutShort)
+	return b.blame(key, ErrCutShort)
 }
 
 // download goes on from where it was cut, for as long as the attempts bring more of the same object.

@@ -14,7 +14,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/config"
+	"github.com/aws/aws-sdk-go-v2/credentials/processcreds"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/typed"
@@ -90,6 +92,13 @@ func TestTheEndpointIsFoundAsByAWSsTools(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, want, configuredEndpoint(t.Context(), settings))
 	}
+}
+
+func TestWhatACredentialProcessPrintsIsInNoError(t *testing.T) {
+	const prints = `echo 'An update is out. {"Version": 1, "AccessKeyId": "id", "SecretAccessKey": "s3cret"}'`
+	_, err := awsCredentials{t.Context(), aws.NewCredentialsCache(processcreds.NewProvider(prints))}.Retrieve()
+	require.ErrorContains(t, err, "credential_process")
+	require.NotContains(t, err.Error(), "s3cret")
 }
 
 // A cutWriter breaks its connection after some bytes of the body.

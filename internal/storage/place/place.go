@@ -89,12 +89,13 @@ func (f Folder) GetRange(_ context.Context, key string, offset, size int64, w io
 	}
 	defer in.Close()
 	if _, err = io.CopyN(w, io.NewSectionReader(in, offset, size), size); err == io.EOF {
-		return fmt.Errorf("%s: %w", in.Name(), errCutShort)
+		return fmt.Errorf("%s: %w", in.Name(), ErrCutShort)
 	}
 	return err
 }
 
-var errCutShort = errors.New("it is shorter than it should be")
+// ErrCutShort is the error of a GetRange beyond the end of a file.
+var ErrCutShort = errors.New("it is shorter than it should be")
 
 func (f Folder) List(_ context.Context, prefix string) (map[string]int64, error) {
 	sizes := map[string]int64{}

@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
@@ -38,6 +39,9 @@ func OpenConfigured(file string) (_ Place, err error) {
 	if err != nil {
 		return nil, err
 	}
+	if text, err = expand(text); err != nil {
+		return nil, err
+	}
 	var kind configFile[yaml.Node]
 	if err := kind.decode(text); err != nil {
 		return nil, err
@@ -61,6 +65,30 @@ func OpenConfigured(file string) (_ Place, err error) {
 		return f.Config.open(prefix)
 	}
 	return nil, fmt.Errorf("its type is %q, but must be S3 or FILESYSTEM. Google's buckets take S3's requests at storage.googleapis.com, with HMAC keys", kind.Type)
+}
+
+var variable = regexp.MustCompile(`\$\(\w+\)`)
+
+// expand replaces each $(NAME) from the environment, as Thanos does. One that is not set may only be in a comment.
+func expand(text []byte) ([]byte, error) {
+	var unset []string
+	text = variable.ReplaceAllFunc(text, func(use []byte) []byte {
+		if value, isSet := os.LookupEnv(string(use[2 : len(use)-1])); isSet {
+			return []byte(value)
+		}
+		unset = append(unset, string(use))
+		return use
+	})
+	var values any
+	if err := yaml.Unmarshal(text, &values); err != nil {
+		return nil, err
+	}
+	for _, use := range unset {
+		if strings.Contains(fmt.Sprint(values), use) {
+			return nil, fmt.Errorf("it has %s, but the environment has no such variable", use)
+		}
+	}
+	return text, nil
 }
 
 type configFile[Config any] struct {
@@ -189,6 +217,12 @@ func (c s3Config) open(prefix string) (Place, error) {
 	}
 	b := bucket{name: c.Bucket, attempts: cmp.Or(max(c.MaxRetries, 0), configuredAttempts)}
 	b.put = minio.PutObjectOptions{UserMetadata: c.UserMetadata, PartSize: c.PartSize, DisableMultipart: c.DisableMultipart}
+	for name, value := range c.UserMetadata {
+		if strings.EqualFold(name, "X-Amz-Storage-Class") { // Thanos takes it there, but minio refuses it as metadata.
+			b.put.StorageClass = value
+			delete(b.put.UserMetadata, name)
+		}
+	}
 	options := &minio.Options{Secure: !c.Insecure, Region: c.Region, MaxRetries: b.attempts, BucketLookup: lookup}
 	var credentialsErr, transportErr, err error
 	options.Creds, credentialsErr = c.credentials()

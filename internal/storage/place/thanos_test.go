@@ -69,7 +69,7 @@ func TestThanossFileOpensABucketAndAFolder(t *testing.T) {
 			require.NoError(t, p.GetRange(t.Context(), "digits", offset, 4, &got))
 			require.Equal(t, text[offset:offset+4], got.String())
 		}
-		require.ErrorIs(t, p.GetRange(t.Context(), "digits", 7, 4, io.Discard), errCutShort)
+		require.ErrorIs(t, p.GetRange(t.Context(), "digits", 7, 4, io.Discard), ErrCutShort)
 		require.ErrorIs(t, p.Get(t.Context(), "letters", io.Discard), fs.ErrNotExist)
 	}
 }
@@ -83,6 +83,7 @@ func TestAFaultyFileIsRefusedWithoutItsSecret(t *testing.T) {
 		"{type: FILESYSTEM, config: {directory: here}}":             "absolute",
 		"{type: FILESYSTEM, prefix: ../x, config: {directory: /x}}": "prefix",
 		s3 + "endpoint: 'http://127.0.0.1:1'}":                      "HOST:PORT",
+		s3 + "endpoint: '127.0.0.1:1', region: $(NEVER_SET)}":       "$(NEVER_SET)",
 		s3 + "endpoint: '127.0.0.1:1', sse_confg: {}}":              "sse_confg",
 		s3 + "endpoint: '127.0.0.1:1', sse_config: {type: AES}}":    "SSE-KMS",
 	} {
@@ -90,4 +91,19 @@ func TestAFaultyFileIsRefusedWithoutItsSecret(t *testing.T) {
 		require.ErrorContains(t, err, want)
 		require.NotContains(t, err.Error(), "s3cret")
 	}
+}
+
+func TestVariablesAndTheStorageClassAreAsInThanos(t *testing.T) {
+	isolate(t, "", "S3_KEY=history")
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !strings.Contains(r.Header.Get("Authorization"), "Credential=history/") || r.Header.Get("X-Amz-Storage-Class") != "STANDARD_IA" {
+			w.WriteHeader(http.StatusForbidden)
+		}
+	}))
+	defer server.Close()
+	config := strings.NewReplacer("ENDPOINT", server.Listener.Addr().String(), "access_key: id", "access_key: $(S3_KEY) # or $(NEVER_SET)",
+		"put_user_metadata: {}", "put_user_metadata: {x-amz-storage-class: STANDARD_IA}").Replace(thanosFile)
+	p, err := OpenConfigured(file(t, []byte(config)))
+	require.NoError(t, err)
+	require.NoError(t, p.Put(t.Context(), "x", strings.NewReader("x"), 1))
 }

@@ -7,8 +7,12 @@
 //	check.go    before that, another replica compares them with its own checkpoint
 //	swap.go     each replica then swaps its blocks for the stubs
 //	prune.go    the leader of shard 0 deletes the objects that no shard lists or ever will
-//	turn.go     what it must know of the uploads that are under way
+//	survey.go   what it must know of the shards
+//	turn.go     and of the uploads that are under way
+//	claims.go   and of other clusters that use the bucket
+//	marker.go   nothing is put or deleted in a bucket that may be the wrong one
 //	objects.go  their keys, and the requests
+//	source.go   the bucket as reads see it
 //
 // None of this holds up a write or a read, or counts towards a replica's health. Reads go through package mapped's cache.
 package bucket
@@ -46,13 +50,13 @@ type Config struct {
 	Options
 	Name     string // of the store
 	Dir      string // for files on their way. It is on the shards' file system, and is emptied
+	Note     string // the file in which the store notes that it has seen the bucket's marker
 	Cache    *mapped.Cache
 	Replicas func() []*shard.Replica
 	Serving  func(id int) (shard.Replica, error)
 	Topology func() *topology.Topology
 	// Call has another store's Worker answer a request.
 	Call       func(ctx context.Context, store string, request []byte) ([]byte, error)
-	Now        func() time.Time
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -88,7 +92,7 @@ func Start(config Config) *Worker {
 	k.ctx, k.stop = context.WithCancel(context.Background())
 	k.registerMetrics()
 	_ = os.RemoveAll(k.Dir) // or else it only takes room
-	for _, look := range []func(){newUploader(k).look, newSwapper(k).look, (&pruner{Worker: k}).look} {
+	for _, look := range []func(){newUploader(k).look, newSwapper(k).look, (&pruner{Worker: k}).look, (&markerWatch{Worker: k}).look} {
 		k.running.Go(func() {
 			for sleep.For(k.ctx, lookPeriod) {
 				look()
@@ -125,7 +129,7 @@ func (k *Worker) Answer(ctx context.Context, request []byte) ([]byte, error) {
 	if call.Check == nil {
 		upload, keys := k.turn.of(r.ID) // first, since its keys may be listed and forgotten meanwhile
 		survey, err := r.SurveyObjects(ctx, call.Fence, upload)
-		survey.Keys = append(survey.Keys, keys...)
+		survey.Keys, survey.Marked = append(survey.Keys, keys...), k.hasSeenMarker()
 		return wire.Marshal(survey), err
 	}
 	if err := k.check(ctx, &r, call.Check); err != nil {

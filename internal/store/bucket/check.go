@@ -58,6 +58,9 @@ func (k *Worker) check(ctx context.Context, r *shard.Replica, listing *shardpb.C
 	if err := w.getBlocks(ctx, blocks...); err != nil {
 		return err
 	}
+	if err := k.checkMarker(ctx); err != nil { // The volume may have gone since the leader looked.
+		return err
+	}
 	for _, day := range days {
 		if err := w.checkDay(ctx, day, dayIn(listing, day)); err != nil {
 			return fmt.Errorf("%s: %w", dateOf(day), err)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"maps"
 	"net/url"
@@ -21,7 +20,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/cluster/snapshot"
-	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard"
@@ -30,12 +28,7 @@ import (
 
 // docs/internals/formats.md draws the bucket.
 
-const (
-	labelsSuffix = ".labels.gz"
-	// markerKey shows that a bucket is the one that has had history before, and not, say, the folder under a mount that has gone.
-	markerKey  = "fanout-history"
-	markerText = "Fanout keeps history here. Do not delete or change anything by hand.\n"
-)
+const labelsSuffix = ".labels.gz"
 
 var (
 	objectKey = regexp.MustCompile(`^[^/.][^/]*/shard-\d+/[-\d]+/[0-9a-f]{16}\.[a-z.]+$`)
@@ -77,24 +70,6 @@ func ObjectsIn(dir string) ([]snapshot.Object, error) {
 		all[o.Key] = snapshot.Object(o)
 	}
 	return slices.SortedFunc(maps.Values(all), func(a, b snapshot.Object) int { return cmp.Compare(a.Key, b.Key) }), cmp.Or(coldErr, err)
-}
-
-// Mark says in a bucket that it has history.
-func Mark(ctx context.Context, p place.Place) error {
-	return p.Put(ctx, markerKey, strings.NewReader(markerText), int64(len(markerText)))
-}
-
-// checkMarker fails unless the bucket answers. It must be marked if the caller has objects there.
-func (k *Worker) checkMarker(ctx context.Context, hasObjects bool) error {
-	return request(ctx, 0, func(ctx context.Context) error {
-		switch err := k.Place.Get(ctx, markerKey, io.Discard); {
-		case !errors.Is(err, fs.ErrNotExist):
-			return err
-		case hasObjects:
-			return fmt.Errorf("it lacks the object %s, so it may not be the bucket that has the cluster's history: %w", markerKey, fs.ErrNotExist)
-		}
-		return Mark(ctx, k.Place)
-	})
 }
 
 // request makes one for about so many bytes, and tries it a few times. It leaves behind one that takes too long, since a folder's cannot be cancelled.

@@ -124,7 +124,7 @@ func (u *uploader) takeTurn(r *shard.Replica, s *ledShard) error {
 	if len(due) == 0 {
 		return nil
 	}
-	if err := u.checkMarker(u.ctx, len(shard.ObjectsOf(c.Periods...)) > 0); err != nil {
+	if err := u.checkOrMark(u.ctx); err != nil {
 		return err
 	}
 	var err error

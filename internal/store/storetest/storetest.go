@@ -38,8 +38,9 @@ type Cluster struct {
 type Store struct {
 	*store.Node
 	Folder string
-	Deaf   atomic.Bool // it reads nothing from those who dial it, and closes nothing
-	Hung   atomic.Bool // whatever reads its wall clock waits, and so its event loop stands still
+	Deaf   atomic.Bool  // it reads nothing from those who dial it, and closes nothing
+	Hung   atomic.Bool  // whatever reads its wall clock waits, and so its event loop stands still
+	Ahead  atomic.Int64 // the time.Duration by which its wall clock is wrong
 	// Stop is called at the end of the test, if not before.
 	Stop func()
 
@@ -144,7 +145,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		for s.Hung.Load() {
 			time.Sleep(10 * time.Millisecond)
 		}
-		return time.Now()
+		return time.Now().Add(time.Duration(s.Ahead.Load()))
 	}
 	node, err := store.Open(store.Config{
 		Dir: dir, Name: name, Topology: c.Layout, Server: server, Peers: peers, Flags: c.flags, Bucket: c.bucket(name), Now: now, Logger: slog.New(slog.DiscardHandler),

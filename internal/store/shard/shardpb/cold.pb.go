@@ -564,7 +564,8 @@ type Survey struct {
 	FirstHash     uint64                 `protobuf:"fixed64,1,opt,name=first_hash,json=firstHash,proto3" json:"first_hash,omitempty"`
 	LastHash      uint64                 `protobuf:"fixed64,2,opt,name=last_hash,json=lastHash,proto3" json:"last_hash,omitempty"`
 	Keys          []string               `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`
-	Fenced        bool                   `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"` // the shard will never list any other object that existed at the time of the call
+	Fenced        bool                   `protobuf:"varint,4,opt,name=fenced,proto3" json:"fenced,omitempty"`   // the shard will never list any other object that existed at the time of the call
+	Marked        bool                   `protobuf:"varint,210,opt,name=marked,proto3" json:"marked,omitempty"` // the store has seen the marker in its bucket, at any time
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -627,6 +628,13 @@ func (x *Survey) GetFenced() bool {
 	return false
 }
 
+func (x *Survey) GetMarked() bool {
+	if x != nil {
+		return x.Marked
+	}
+	return false
+}
+
 var File_internal_store_shard_shardpb_cold_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_cold_proto_rawDesc = "" +
@@ -677,13 +685,14 @@ const file_internal_store_shard_shardpb_cold_proto_rawDesc = "" +
 	"BucketCall\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12.\n" +
 	"\x05check\x18\x02 \x01(\v2\x18.fanout.shard.ColdPeriodR\x05check\x12\x14\n" +
-	"\x05fence\x18\x03 \x01(\bR\x05fence\"p\n" +
+	"\x05fence\x18\x03 \x01(\bR\x05fence\"\x89\x01\n" +
 	"\x06Survey\x12\x1d\n" +
 	"\n" +
 	"first_hash\x18\x01 \x01(\x06R\tfirstHash\x12\x1b\n" +
 	"\tlast_hash\x18\x02 \x01(\x06R\blastHash\x12\x12\n" +
 	"\x04keys\x18\x03 \x03(\tR\x04keys\x12\x16\n" +
-	"\x06fenced\x18\x04 \x01(\bR\x06fencedB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
+	"\x06fenced\x18\x04 \x01(\bR\x06fenced\x12\x17\n" +
+	"\x06marked\x18\xd2\x01 \x01(\bR\x06markedB9Z7github.com/fanoutdb/fanout/internal/store/shard/shardpbb\x06proto3"
 
 var (
 	file_internal_store_shard_shardpb_cold_proto_rawDescOnce sync.Once
