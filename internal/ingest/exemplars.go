@@ -14,7 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
-// Exemplars go to their series' shard, in the batch that has the series' samples. One that finds no room is dropped. It never fails a request.
+// Exemplars go to their series' shard, in the batch that has the series' samples. See also followStrays.
 
 // sentExemplars are those of one request.
 type sentExemplars struct {
@@ -24,11 +24,14 @@ type sentExemplars struct {
 	leftOut map[uint64]bool
 	// forNode says that the cluster is at version 3, so the shards get none of them: see heldExemplars.
 	forNode bool
+	// crowdedOut says that other requests held the memory for some, so all must be sent again.
+	crowdedOut bool
 }
 
 type sentExemplar struct {
 	exemplars.Exemplar
 	series int32 // in request.series
+	orphan bool  // no shard has that series
 }
 
 func (r *request) TakesExemplars() bool {
@@ -38,9 +41,12 @@ func (r *request) TakesExemplars() bool {
 func (r *request) AddExemplar(e exemplars.Exemplar) {
 	last := len(r.series) - 1
 	size := e.Size() + int64(len(r.at(r.series[last].key))) // which a ring copies
-	if r.account.Reserve(size) == nil {
-		r.exemplars.list = append(r.exemplars.list, sentExemplar{e, int32(last)})
+	switch err := decode.Reserve(r.account, size); {
+	case err == nil:
+		r.exemplars.list = append(r.exemplars.list, sentExemplar{Exemplar: e, series: int32(last)})
 		r.exemplars.bytes += size
+	case err != decode.ErrTooLarge: // which would cost the samples too
+		r.exemplars.crowdedOut = true
 	}
 }
 
@@ -107,7 +113,7 @@ func (p *part) exemplarItems() iter.Seq[exemplars.Item] {
 // writtenExemplars counts those of a finished request's series whose samples are all stored, or are a standby's: see report.
 func (r *request) writtenExemplars() (written int) {
 	for _, e := range r.exemplars.list {
-		if standby, leftOut := r.exemplars.leftOut[r.sentAs(&r.series[e.series])]; standby || !leftOut && !isTooNew(e.T) {
+		if standby, leftOut := r.exemplars.leftOut[r.sentAs(&r.series[e.series])]; standby || !leftOut && !e.orphan && !isTooNew(e.T) {
 			written++
 		}
 	}

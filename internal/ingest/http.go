@@ -146,7 +146,7 @@ func (r *Router) take(in arrival) (status int, err error) {
 		return refuseBody(err)
 	}
 	samples.flow = samples.flowKey(in.address)
-	if !r.hasRoomFor(samples) { // only now, since 503 asks for a resend, which a bad or oversized body must not get
+	if !r.hasRoomFor(samples) || samples.exemplars.crowdedOut { // only now, since 503 asks for a resend, which a bad or oversized body must not get
 		return http.StatusServiceUnavailable, errFull
 	}
 	if unknown != nil {

@@ -289,7 +289,7 @@ func (r *Router) seek(req *request) {
 	}
 }
 
-// loseExemplars has exemplars follow their lost series, which a message may name anew for them. A shard drops those of a series that it lacks.
+// loseExemplars has exemplars follow their lost series, which a message may name anew for them. Stores of the last release report no strays.
 func (r *request) loseExemplars() {
 	if len(r.exemplars.list) == 0 {
 		return

@@ -294,8 +294,15 @@ func (r *Router) carry(samples *request) {
 		r.seek(samples)
 		samples.cutAgain(r.leaders.Splits.Layout())
 	}
+	r.carryParts(samples, samples.parts)
+	for parts := r.followStrays(samples); len(parts) > 0; parts = r.followStrays(samples) {
+		r.carryParts(samples, parts)
+	}
+}
+
+func (r *Router) carryParts(samples *request, parts []part) {
 	var granted []func() // to be settled once their series have been sent
-	for parts := samples.parts; len(parts) > 0 || samples.searches > 0; parts = samples.cutAgain(r.leaders.Splits.Layout()) {
+	for ; len(parts) > 0 || samples.searches > 0; parts = samples.cutAgain(r.leaders.Splits.Layout()) {
 		samples.pending.Add(len(parts))
 		for i := range parts {
 			r.queueOf(parts[i].Shard, samples.backfill).submit(&parts[i])

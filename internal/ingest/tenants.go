@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -162,17 +163,34 @@ func (r *Router) decideGrants(ctx context.Context, req *request) (Grant, error) 
 			return none, err
 		}
 	}
+	var refused []int32
 	for i := range req.series {
 		if series := &req.series[i]; series.grant == wanted && !series.standIn {
-			series.grant = denied
 			if place, hasSamples := places[req.countedAs(series)]; hasSamples && !grant.Denied[place] {
 				series.grant, series.unknown = granted, true
+			} else {
+				series.grant, refused = denied, append(refused, int32(i))
 			}
 		}
+	}
+	if err := r.grantExisting(ctx, req, refused); err != nil {
+		return grant, err
 	}
 	err = r.grantKnownCopies(ctx, req, denied) // Another sender may just have taken the last room for the same series.
 	req.grantStandIns()
 	return grant, err
+}
+
+// grantExisting grants those of some denied series that are not new after all. The count that has left them no room may have had them.
+func (r *Router) grantExisting(ctx context.Context, req *request, refused []int32) error {
+	if len(refused) == 0 || r.version() < version.V4 { // whose stores may not know the call
+		return nil
+	}
+	existing, err := r.vouch(ctx, req, refused)
+	for _, i := range existing {
+		req.series[i].grant, req.series[i].unknown = granted, true
+	}
+	return err
 }
 
 // A grantState is how far a series of a tenant with a limit has got.

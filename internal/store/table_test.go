@@ -157,6 +157,23 @@ func TestANodeThatStartsWhileShardZeroHasNoLeaderFindsTheOldKeys(t *testing.T) {
 	})
 }
 
+func TestARunningNodeFindsTheLatestKeysWhileShardZeroHasNoLeader(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, client := startWithWindows(t)
+		require.NoError(t, client.Ask(t.Context(), newKeys("old", 1)))
+		latest := newKeys("latest", 5)
+		require.NoError(t, c.tableClient().Ask(t.Context(), latest))
+		time.Sleep(time.Second)
+		c.Stores[0].Stop()
+		c.Stores[1].Stop()
+		_, known := client.Table().Row(latest[0].ID)
+		require.False(t, known)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		require.NoError(t, client.Ask(ctx, latest))
+	})
+}
+
 func TestAClientShowsWhatShardsKnowUntilAnotherEpoch(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, client := startWithWindows(t)

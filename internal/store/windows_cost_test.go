@@ -143,13 +143,7 @@ func TestKnownSeriesDoNotWaitForShardZero(t *testing.T) {
 				known = some
 			}
 		}
-		stopped := map[int]string{}
-		for i, s := range c.Stores {
-			if slices.Contains(deciders[1:], c.Layout.Nodes[i].Name) {
-				stopped[i] = s.Folder
-				s.Stop()
-			}
-		}
+		restart := c.stopShardZero()
 		time.Sleep(5 * time.Second)
 
 		began := time.Now()
@@ -164,10 +158,7 @@ func TestKnownSeriesDoNotWaitForShardZero(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, reply.Code)
 		require.Contains(t, reply.Body.String(), "shard 0 has not said where new series go")
 		c.acknowledge(known, false) // They are stored all the same.
-		for i, folder := range stopped {
-			c.Restart(t, i, folder)
-		}
-		c.awaitStores()
+		restart()
 		c.check()
 	})
 }

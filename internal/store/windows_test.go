@@ -82,6 +82,7 @@ type routed struct {
 	nodes   [3]atomic.Pointer[routedNode]
 	pods    int            // of each job, so far
 	limited atomic.Bool    // new series need grants
+	full    atomic.Bool    // and get none
 	behind  sync.WaitGroup // the requests whose senders have given up
 
 	mu      sync.Mutex
@@ -134,7 +135,7 @@ func (c *routed) startNode() *routedNode {
 	require.NoError(c.t, err)
 	n.Node = query.New(query.Config{Name: "query-0", Topology: c.Layout, Peers: peers, Server: transport.NewServer(c.Identity("query-0")), CacheBytes: 1 << 24, Now: time.Now})
 	n.router = ingest.New(ingest.Config{
-		Splits: n, Holders: n.Holders, Histories: n, Seal: n, Tenants: generous{limits: &c.limited}, Settings: n.Watcher.Settings, Peers: writes, HA: ha,
+		Splits: n, Holders: n.Holders, Histories: n, Seal: n, Tenants: generous{limits: &c.limited, full: &c.full}, Settings: n.Watcher.Settings, Peers: writes, HA: ha,
 		Pool: pool, Logger: slog.New(slog.DiscardHandler), Registerer: n.metrics,
 	})
 	n.close = sync.OnceFunc(func() {
@@ -149,10 +150,10 @@ func (c *routed) startNode() *routedNode {
 	return n
 }
 
-// generous are tenants with room for any series.
+// generous are tenants with room for any series, unless they are full.
 type generous struct {
 	ingest.Tenants
-	limits *atomic.Bool
+	limits, full *atomic.Bool
 }
 
 func (generous) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
@@ -161,8 +162,8 @@ func (generous) NoteDropped(tenant.Scope, int)                         {}
 func (generous) RefundSamples(tenant.Scope, int)                       {}
 func (g generous) LimitsSeries(tenant.Scope) bool                      { return g.limits.Load() }
 
-func (generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Life) (ingest.Grant, error) {
-	return ingest.Grant{Denied: make([]bool, len(lives)), Settle: func() {}}, nil
+func (g generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Life) (ingest.Grant, error) {
+	return ingest.Grant{Denied: slices.Repeat([]bool{g.full.Load()}, len(lives)), Settle: func() {}}, nil
 }
 
 const pauseStep = 5 * time.Millisecond

@@ -24,7 +24,7 @@ const (
 	followPeriod = 5 * time.Second
 	// patience outlasts an election.
 	patience = 8 * time.Second
-	// copyAfter is how long a node without a copy waits for the leader, and then for each other replica.
+	// copyAfter is how long a node waits for the leader, and then for each other replica.
 	copyAfter = 500 * time.Millisecond
 	// firstCopyPatience is how long writes wait for a first copy. Series without a job need none.
 	firstCopyPatience = 4 * copyAfter
@@ -83,7 +83,7 @@ func (c *Client) Table() *placement.Table {
 // Await returns once the node has heard the cluster's settings, and has had a moment to copy the table. Without that, Table knows
 // no key, and a node that has just started would search for every series of the requests that were waiting for it.
 func (c *Client) Await(ctx context.Context) error {
-	if err := c.awaitSettings(ctx); err != nil || c.Table() == placement.Plain || c.hasCopy() {
+	if err := c.awaitSettings(ctx); err != nil || c.Table() == placement.Plain || c.lastCopy() != nil {
 		return err
 	}
 	c.hurry() // Rows may have begun just now.
@@ -95,10 +95,10 @@ func (c *Client) Await(ctx context.Context) error {
 	return nil
 }
 
-func (c *Client) hasCopy() bool {
+func (c *Client) lastCopy() *placement.Table {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.copied != nil
+	return c.copied
 }
 
 func (c *Client) awaitSettings(ctx context.Context) error {
@@ -182,11 +182,11 @@ func (c *Client) charge(bytes int64) {
 	c.charged = bytes
 }
 
-// take replaces the copy, unless a follower's comes after the leader's.
+// take replaces the copy, unless a follower's is no later.
 func (c *Client) take(t *placement.Table, fromLeader bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if t == c.copied || c.copied != nil && !fromLeader {
+	if t == c.copied || c.copied != nil && !fromLeader && (t.Epoch < c.copied.Epoch || t.Position() <= c.copied.Position()) {
 		return
 	}
 	maps.DeleteFunc(c.learned, func(id placement.ID, row *placement.Row) bool {
@@ -241,9 +241,7 @@ func (c *Client) follow(ctx context.Context) {
 func (c *Client) call(ctx context.Context, copied *placement.Table, needs []placement.Need) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if copied == nil {
-		go c.copyFromFollowers(ctx)
-	}
+	go c.copyFromFollowers(ctx)
 	for first := true; first || len(needs) > 0; first = false {
 		var some []*Need
 		for ; len(needs) > 0 && len(some) < MostNeeds; needs = needs[1:] {
@@ -270,11 +268,14 @@ func (c *Client) askLeader(ctx context.Context, request *Request, reply *Reply) 
 	}
 }
 
-// copyFromFollowers lets a node that has just started write the keys that have rows, while the deciding shard has no leader.
+// copyFromFollowers lets a node write the keys that have rows, while the deciding shard has no leader.
 func (c *Client) copyFromFollowers(ctx context.Context) {
 	for sleep.For(ctx, copyAfter) {
 		for _, store := range c.leaders.Holders(settings.DecidingShard) {
-			t, err := fetch(nil, func(request *Request, reply *Reply) error {
+			if ctx.Err() != nil {
+				return
+			}
+			t, err := fetch(c.lastCopy(), func(request *Request, reply *Reply) error {
 				ctx, cancel := context.WithTimeout(ctx, copyAfter)
 				defer cancel()
 				body, err := c.leaders.Peers.Apart(store).Call(ctx, MethodCopy, wire.Marshal(request))
@@ -282,7 +283,6 @@ func (c *Client) copyFromFollowers(ctx context.Context) {
 			})
 			if err == nil && !c.leaders.Histories.Doubts(settings.DecidingShard, store) {
 				c.take(t, false)
-				return
 			}
 		}
 	}

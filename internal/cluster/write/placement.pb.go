@@ -29,7 +29,7 @@ type Placement struct {
 	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	// At most one for each key: the shortest under which any of its series was located.
 	Rows []*placementpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The keys that can get no other window now. Their quotas hold nothing back, and limits on series refuse.
+	// Keys whose quotas hold nothing back, and for which limits on series refuse. Only earlier releases and their logs have any.
 	Insists       []*placementpb.ID `protobuf:"bytes,3,rep,name=insists,proto3" json:"insists,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -94,7 +94,9 @@ type Fence struct {
 	// Those that are longer than the sender's. They have no quota.
 	Rows []*placementpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	// The keys that had records turned back as crowded or full.
-	Crowded       []*KeyCount `protobuf:"bytes,3,rep,name=crowded,proto3" json:"crowded,omitempty"`
+	Crowded []*KeyCount `protobuf:"bytes,3,rep,name=crowded,proto3" json:"crowded,omitempty"`
+	// The digests, end to end, of the exemplars that were left out because the shard lacks their series.
+	Strays        []byte `protobuf:"bytes,220,opt,name=strays,proto3" json:"strays,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -146,6 +148,13 @@ func (x *Fence) GetRows() []*placementpb.Row {
 func (x *Fence) GetCrowded() []*KeyCount {
 	if x != nil {
 		return x.Crowded
+	}
+	return nil
+}
+
+func (x *Fence) GetStrays() []byte {
+	if x != nil {
+		return x.Strays
 	}
 	return nil
 }
@@ -209,7 +218,10 @@ type LocateQuestion struct {
 	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"` // as in Placement
 	Keys  []*Sought              `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
 	// In place of all that, the digests of some series, end to end. The answer says which the shard has, and promises nothing.
-	Digests       []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	Digests []byte `protobuf:"bytes,3,opt,name=digests,proto3" json:"digests,omitempty"`
+	// With digests, this asks for an answer that has every earlier write. It is a fence if the shard has a later epoch, or a longer
+	// row than one of the keys, which then have no hashes, and no windows if the asker has no row.
+	Vouch         bool `protobuf:"varint,220,opt,name=vouch,proto3" json:"vouch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -263,6 +275,13 @@ func (x *LocateQuestion) GetDigests() []byte {
 		return x.Digests
 	}
 	return nil
+}
+
+func (x *LocateQuestion) GetVouch() bool {
+	if x != nil {
+		return x.Vouch
+	}
+	return false
 }
 
 // Sought are some series of one key.
@@ -446,18 +465,20 @@ const file_internal_cluster_write_placement_proto_rawDesc = "" +
 	"\tPlacement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12.\n" +
-	"\ainsists\x18\x03 \x03(\v2\x14.fanout.placement.IDR\ainsists\"z\n" +
+	"\ainsists\x18\x03 \x03(\v2\x14.fanout.placement.IDR\ainsists\"\x93\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x120\n" +
-	"\acrowded\x18\x03 \x03(\v2\x16.fanout.write.KeyCountR\acrowded\"H\n" +
+	"\acrowded\x18\x03 \x03(\v2\x16.fanout.write.KeyCountR\acrowded\x12\x17\n" +
+	"\x06strays\x18\xdc\x01 \x01(\fR\x06strays\"H\n" +
 	"\bKeyCount\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x02id\x12\x16\n" +
-	"\x06series\x18\x02 \x01(\x03R\x06series\"j\n" +
+	"\x06series\x18\x02 \x01(\x03R\x06series\"\x81\x01\n" +
 	"\x0eLocateQuestion\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12(\n" +
 	"\x04keys\x18\x02 \x03(\v2\x14.fanout.write.SoughtR\x04keys\x12\x18\n" +
-	"\adigests\x18\x03 \x01(\fR\adigests\"[\n" +
+	"\adigests\x18\x03 \x01(\fR\adigests\x12\x15\n" +
+	"\x05vouch\x18\xdc\x01 \x01(\bR\x05vouch\"[\n" +
 	"\x06Sought\x12'\n" +
 	"\x03row\x18\x01 \x01(\v2\x15.fanout.placement.RowR\x03row\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\fR\x03job\x12\x16\n" +

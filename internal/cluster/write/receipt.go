@@ -111,7 +111,7 @@ type Receipt struct {
 	NextSerial Serial
 	// LacksPulses means that the shard has left out some of the batch's pulses, and may take them later.
 	LacksPulses bool
-	// Fence is set if the reason of some refusal TurnsBack.
+	// Fence is set if the reason of some refusal TurnsBack, or if some exemplars have no series here.
 	Fence *Fence
 }
 

@@ -31,13 +31,15 @@ type Series struct {
 	target     Target
 	generation int  // of Place
 	found      bool // a shard has said that it has kin
+
+	Exists, vouched bool // see Vouch
 }
 
 // A sought key has the series of one key that a search is for.
 type sought struct {
-	key     placement.Key
-	series  []*Series
-	insists bool
+	key    placement.Key
+	series []*Series
+	waives bool // see Permit
 
 	// These are of one attempt.
 	absent int // the series that are asked about, and not yet found
@@ -76,7 +78,11 @@ type Findings struct {
 	unsure    bool             // some shard's answer was provisional
 }
 
-var errUnsure = errors.New("series have been deleted or have expired, and new ones can begin only once every shard has a leader to hear of that")
+var (
+	errUnsure         = errors.New("series have been deleted or have expired, and new ones can begin only once every shard has a leader to hear of that")
+	errLaterPlacement = errors.New("the shards go by a later placement than this node could get")
+	errUnfitting      = errors.New("a leader's answer does not fit the question")
+)
 
 // Find gives each series a place and a permit. It opens their keys, has room made for those that a shard has turned
 // back, and asks the candidates. Only for the first two does it call the deciding shard: see NeedsDecider.
@@ -95,7 +101,7 @@ func (r *Router) Find(ctx context.Context, series []Series, crowds Crowds, thoro
 		var err error
 		keys, err = r.locate(ctx, table, layout, keys, thorough, &all)
 		if len(keys) > 0 && table == r.rows.Table() && layout == r.leaders.Splits.Layout() && !sleep.For(ctx, leader.RetryPause) {
-			err = errors.New("the shards go by a later placement than this node could get")
+			err = errLaterPlacement
 		}
 		if err != nil && all.unsure {
 			err = errUnsure
@@ -162,8 +168,8 @@ const widenPatience = 2 * time.Second
 
 var errNoWindow = errors.New("a job's shards have no room for its new series, and shard 0 did not give it others")
 
-// widen asks for more room. A key that gets none insists on what it has, so a quota only ever delays. But a limit on
-// series refuses for good, so that needs the deciding shard's word.
+// widen asks for more room. A key that gets none waives its quota, which so only ever delays. A limit on series cannot be waived.
+// The deciding shard always has another window for a key that meets one, so the series must wait for that.
 func (r *Router) widen(ctx context.Context, keys []*sought, crowds Crowds) error {
 	isStuck := func(k *sought) bool {
 		id, row, _ := rowOf(r.rows.Table(), k.key)
@@ -177,26 +183,26 @@ func (r *Router) widen(ctx context.Context, keys []*sought, crowds Crowds) error
 			needs = append(needs, need)
 		}
 	}
-	if needs != nil && !r.askPatiently(ctx, needs) && slices.ContainsFunc(needs, func(n placement.Need) bool { return n.Full }) {
-		return errNoWindow
+	if needs != nil {
+		r.askPatiently(ctx, needs)
 	}
 	for _, k := range keys {
-		k.insists = isStuck(k)
+		if k.waives = isStuck(k); k.waives && crowds[k.key.ID()].Full {
+			return errNoWindow
+		}
 	}
 	return nil
 }
 
-func (r *Router) askPatiently(ctx context.Context, needs []placement.Need) (answered bool) {
+func (r *Router) askPatiently(ctx context.Context, needs []placement.Need) {
 	if until := r.muteUntil.Load(); until != nil && time.Now().Before(*until) {
-		return false
+		return
 	}
 	asking, cancel := context.WithTimeout(ctx, widenPatience)
 	defer cancel()
-	err := r.rows.Ask(asking, needs)
-	if err != nil && ctx.Err() == nil {
+	if r.rows.Ask(asking, needs) != nil && ctx.Err() == nil {
 		r.muteUntil.Store(new(time.Now().Add(widenPatience)))
 	}
-	return err == nil
 }
 
 // locate makes one attempt, by one table and one layout, and returns the keys that need another.
@@ -297,7 +303,7 @@ func (r *Router) conclude(k *sought, epoch uint64, layout *topology.Layout) bool
 	for _, s := range k.series {
 		shard := layout.Owner(s.Place)
 		if permits[shard] == nil {
-			permits[shard] = &Permit{To: leader.OwnerIn(layout, shard), id: k.id, row: k.row, epoch: epoch, insists: k.insists}
+			permits[shard] = &Permit{To: leader.OwnerIn(layout, shard), id: k.id, row: k.row, epoch: epoch, waives: k.waives}
 		}
 		if s.Permit = permits[shard]; s.found {
 			found++

@@ -209,7 +209,7 @@ func deal(present []bool, questions []*question, abouts []*aboutKey) error {
 		want += len(about.hashes)
 	}
 	if len(present) != want {
-		return errors.New("its leader's answer does not fit the question")
+		return errUnfitting
 	}
 	for _, q := range questions {
 		q.has, present = present[:len(q.probes)], present[len(q.probes):]

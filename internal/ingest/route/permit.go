@@ -15,10 +15,10 @@ import (
 type Permit struct {
 	To leader.Owner
 
-	id      placement.ID
-	row     *placement.Row // under which the series were located; may be nil
-	epoch   uint64
-	insists bool // the key can get no more room now
+	id     placement.ID
+	row    *placement.Row // under which the series were located; may be nil
+	epoch  uint64
+	waives bool // the key can get no more room now, so its row is sent without the quota
 }
 
 // Permit returns one for a series that a shard has said it lacks, or nil if the caller must Find the series.
@@ -41,7 +41,7 @@ type Permits struct {
 	last     *Permit
 	epoch    uint64
 	shortest map[placement.ID]*placement.Row
-	insists  map[placement.ID]bool
+	waived   map[placement.ID]bool
 }
 
 // Add takes the permit of a series that the batch names by its labels.
@@ -53,14 +53,14 @@ func (all *Permits) Add(p *Permit) {
 		return
 	}
 	if all.last == nil {
-		all.epoch, all.shortest, all.insists = p.epoch, map[placement.ID]*placement.Row{}, map[placement.ID]bool{}
+		all.epoch, all.shortest, all.waived = p.epoch, map[placement.ID]*placement.Row{}, map[placement.ID]bool{}
 	}
 	all.last, all.epoch = p, min(all.epoch, p.epoch)
 	if row, has := all.shortest[p.id]; !has || p.row.Generations() < row.Generations() || p.row.Generations() == row.Generations() && p.row.Follows(row) {
 		all.shortest[p.id] = p.row
 	}
-	if p.insists {
-		all.insists[p.id] = true
+	if p.waives {
+		all.waived[p.id] = true
 	}
 }
 
@@ -69,10 +69,11 @@ func (all *Permits) Placement() *write.Placement {
 	said := &write.Placement{Epoch: all.epoch}
 	for _, id := range slices.SortedFunc(maps.Keys(all.shortest), placement.ID.Compare) {
 		if row := all.shortest[id]; row != nil {
-			said.Rows = append(said.Rows, row.Proto())
-			if all.insists[id] {
-				said.Insists = append(said.Insists, id.Proto())
+			sent := row.Proto()
+			if all.waived[id] {
+				sent.Quota = 0
 			}
+			said.Rows = append(said.Rows, sent)
 		}
 	}
 	if said.Epoch == 0 && said.Rows == nil {

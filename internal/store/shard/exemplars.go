@@ -6,6 +6,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
@@ -31,7 +32,7 @@ func (a *entryWriter) noteRefused() {
 	a.refused[a.id] = true
 }
 
-// storeExemplars follows an entry's records. As in Prometheus, an exemplar without a series is dropped.
+// storeExemplars follows an entry's records. The receipt names those whose series the shard lacks, since another may have it.
 func (a *entryWriter) storeExemplars() error {
 	if a.receipt.Again = a.receipt.Again || a.After <= a.lapsed; a.receipt.Again {
 		return nil
@@ -41,6 +42,10 @@ func (a *entryWriter) storeExemplars() error {
 	var key []byte
 	for item := range exemplars.Items(a.Exemplars) {
 		id, known := view.Lookup((*samples.Digest)(item.Series))
+		if !known {
+			a.receipt.Fence = cmp.Or(a.receipt.Fence, &write.Fence{Epoch: a.fence.epoch})
+			a.receipt.Fence.Strays = append(a.receipt.Fence.Strays, item.Series...)
+		}
 		if !known || a.refused[id] || item.T > a.stamp+a.maxAhead {
 			continue
 		}

@@ -17,6 +17,9 @@ import (
 // Locate says which of some series have kin on the shard. It first commits the question's rows and epoch, if they are news.
 // It needs no read index: what a fence has once shut out stays out, and a sender who is told of kin that have gone is turned back.
 func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.LocateAnswer, error) {
+	if q.Vouch {
+		return r.vouch(ctx, q)
+	}
 	if len(q.Digests) > 0 {
 		present, err := r.machine.hasSeries(q.Digests)
 		return &write.LocateAnswer{Present: present}, r.unavailableIfDamaged(err)
@@ -35,20 +38,54 @@ func (r *Replica) Locate(ctx context.Context, q *write.LocateQuestion) (*write.L
 	return answer, r.unavailableIfDamaged(err)
 }
 
+// vouch answers for some digests. A series that begins on another of its candidates has first raised this shard's fence.
+func (r *Replica) vouch(ctx context.Context, q *write.LocateQuestion) (*write.LocateAnswer, error) {
+	if _, err := r.ReadIndex(ctx); err != nil {
+		return nil, err
+	}
+	if ahead := r.machine.fence.beyond(q); ahead != nil {
+		return &write.LocateAnswer{Fence: ahead}, nil
+	}
+	if r.machine.shown.Load().closed {
+		return nil, failure.New(failure.Unavailable, "shard %d: %w", r.ID, errCatchingUp)
+	}
+	present, err := r.machine.hasSeries(q.Digests)
+	return &write.LocateAnswer{Present: present}, r.unavailableIfDamaged(err)
+}
+
+// beyond returns nil unless the fence has a later epoch than the asker, or a longer row.
+func (f *fence) beyond(q *write.LocateQuestion) *write.Fence {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	ahead := &write.Fence{Epoch: f.epoch}
+	for _, sought := range q.Keys {
+		if own := f.rows[placement.IDOf(sought.Row.GetId())]; q.Epoch == f.epoch && own.Generations() > len(sought.Row.GetWindows()) {
+			ahead.Rows = append(ahead.Rows, own.Proto())
+		}
+	}
+	if q.Epoch >= f.epoch && ahead.Rows == nil {
+		return nil
+	}
+	return ahead
+}
+
 // hasSeries answers for digests that are end to end.
 func (m *Machine) hasSeries(digests []byte) (present []bool, err error) {
 	const size = len(samples.Digest{})
 	if len(digests)%size != 0 {
 		return nil, failure.New(failure.BadData, "shard %d: a digest is cut short", m.config.Shard)
 	}
-	view := m.db.View()
+	view, err := m.wholeView()
+	if err != nil {
+		return nil, err
+	}
 	defer view.Close()
 	defer view.Catch(debug.SetPanicOnFault(true), &err)
 	for digest := range slices.Chunk(digests, size) {
 		_, has := view.Lookup((*samples.Digest)(digest))
 		present = append(present, has)
 	}
-	return present, nil
+	return present, view.Verify()
 }
 
 // raiseFence returns once the replica has adopted what it can of some terms.
