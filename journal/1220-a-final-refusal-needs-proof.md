@@ -18,6 +18,7 @@ The cost: a fault of the body that nobody has marked would be sent again for eve
 | 400, whole body | not snappy, gzip or zstd | The decompressor has failed, and its source has not. `otlp.source` keeps the connection's error apart |
 | | not protobuf or JSON, the other version of remote write, nested too deeply | The parser, on a message that is whole in memory |
 | 413 | over 64 MiB, or 256 MiB spelled out | The bytes, as counted or as `Content-Length` says |
+| | over 65,535 HA senders, or pulses beyond their bundles | The request, as counted. No default batch comes near |
 | | more memory than the node has for requests | The request's own account (`decode.Reserve`, `request.limit`). What other requests hold gives 503 |
 | 400, some samples | any of the rows below | Every other part of the request has a receipt. One that has none makes it a 503 |
 | | a bad label, histogram or OTLP point | The decoder, by that series alone |
@@ -28,4 +29,4 @@ The cost: a fault of the body that nobody has marked would be sent again for eve
 | 400, from a helper | | Its `Fanout-Refused` header. Without one, the first node reads the body itself, since 0.3.0 and 8d057ec8 blame it for their own timeout |
 | 400, 401, 403, 415 | the tenant's header, a password, `Content-Type` | The request's headers |
 
-The two rows on limits did not hold with windows: see [XR2](bug-XR2-a-tenants-limit-refuses-active-series.md), [XR3](bug-XR3-without-shard-0-a-limit-gives-400.md) and XR4. HA senders had two more causes of 413, which proved nothing: see XN1.
+The two rows on limits did not hold with windows: see [XR2](bug-XR2-a-tenants-limit-refuses-active-series.md), [XR3](bug-XR3-without-shard-0-a-limit-gives-400.md) and XR4. HA senders had two more causes of 413, which proved nothing: see [XN1](bug-XN1-many-ha-senders-get-413.md).

@@ -75,9 +75,9 @@ func encodedBytes(parts []*part) (size int) {
 		case p.unknown+p.histograms+len(p.exemplars) > 0:
 			size += p.bytes
 		case len(p.run.B) > 0:
-			size += p.request.pulseBytes + len(p.run.B) + binary.MaxVarintLen64
+			size += p.pulses().bytes + len(p.run.B) + binary.MaxVarintLen64
 		default:
-			size += min(p.bytes, p.request.pulseBytes+p.records*(recordBytes+len(samples.Digest{})))
+			size += min(p.bytes, p.pulses().bytes+p.records*(recordBytes+len(samples.Digest{})))
 		}
 	}
 	return size

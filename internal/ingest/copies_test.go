@@ -21,6 +21,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -224,19 +225,43 @@ func TestTenantsAndSitesHaveTheirOwnGroups(t *testing.T) {
 	})
 }
 
-func TestTooManySendersInOneRequestAreRefused(t *testing.T) {
+func TestTooManySendersOfAGroupAreRefused(t *testing.T) {
 	testCopies(t, func(t *testing.T, c *cluster) {
 		var all []prompb.TimeSeries
-		for i := range mostSenders + 1 {
-			all = append(all, sentBy(fmt.Sprint(i), "m"))
+		for i := range 300 {
+			all = append(all, sentBy(fmt.Sprintf("%0512d", i), "m")) // Their pulses need two bundles.
 		}
-		requireStatus(t, http.StatusRequestEntityTooLarge, c.write(all...))
-		require.Empty(t, c.copies())
-
-		reply := c.write(all[:300]...)
+		reply := c.write(all...)
 		requireStatus(t, http.StatusBadRequest, reply)
 		require.Contains(t, reply.Body.String(), "HA group that has too many")
 		require.Len(t, c.copies(), 256)
+	})
+}
+
+func TestTooManySendersInOneRequestAreRefused(t *testing.T) {
+	r := newRequest(topology.FirstLayout(1), nil)
+	for i := range mostSenders + 1 {
+		n, err := r.senderOf(&decode.Sender{ID: fmt.Sprint(i)})
+		if i == mostSenders {
+			require.ErrorIs(t, err, decode.ErrTooLarge)
+		} else if int(n) != i+1 {
+			require.Fail(t, "a sender has a wrong number", "%d for %d: %v", n, i+1, err)
+		}
+	}
+}
+
+// An exporter with a label `cluster` of its own makes a group of each series.
+func TestEachSeriesOfABatchMayHaveItsOwnSender(t *testing.T) {
+	testCopies(t, func(t *testing.T, c *cluster) {
+		const groups, pod = 2100, "prometheus-kube-prometheus-stack-prometheus-0"
+		all := []prompb.TimeSeries{point("plain", time.Now().UnixMilli(), 1)}
+		for i := range groups {
+			all = append(all, from(fmt.Sprint("service-", i), pod, point("proxy", time.Now().UnixMilli(), 1))...)
+		}
+		all = append(all, sentBy(pod, "m", "quantile", "1")) // which needs a stand-in
+		requireStatus(t, http.StatusNoContent, c.write(all...))
+		require.Len(t, c.copies(), groups+3)
+		c.requireLeads(slices.Repeat([]string{pod}, groups+1)...)
 	})
 }
 

@@ -13,8 +13,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // A query node that takes HA senders' writes asks every shard now and then who leads their groups. That keeps its metrics up to
@@ -103,11 +101,10 @@ func (r *Router) promote(senders map[pairs.Group]pairs.Sender) error {
 	for group, sender := range senders {
 		p := &write.Pulses{Group: uint64(group), Sender: string(sender.Promotion())}
 		p.SetTimes([]int64{pairs.Pulse(time.Now().UnixMilli())})
-		if req.pulses, req.pulseBytes = append(req.pulses, p), req.pulseBytes+proto.Size(p); req.pulseBytes > mostPulseBytes {
-			break // The others follow in a later round.
-		}
+		req.addPulses(p) // The roster has too few senders to fill all bundles.
 	}
-	req.openPartsForPulses(topology.Range{Last: math.MaxUint64})
+	req.cutBy(req.layout)
+	req.openPartsForAllPulses()
 	return r.commit(req, writeTimeout)
 }
 

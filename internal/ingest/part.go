@@ -24,6 +24,7 @@ const (
 type part struct {
 	leader.Owner
 	request             *request
+	bundle              uint8 // of pulses, if the request has any
 	first, last         int32 // in request.samples
 	bytes               int   // in a batch, if every series goes by its labels
 	records, histograms int

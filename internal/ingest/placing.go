@@ -163,7 +163,7 @@ func (r *request) partOf(s *requestSeries) *part {
 		r.parked.request = r
 		return &r.parked
 	}
-	return r.openPart(r.layout.Owner(s.place))
+	return r.openPart(s.bundle, r.layout.Owner(s.place))
 }
 
 // permitOf returns where a series' permit is kept.
@@ -222,7 +222,7 @@ func (r *request) noteTurnedBack(parts []part) {
 // parkTurnedBack leaves a finished part with the samples that its shard has stored or refused. It reports whether the shard had a later row.
 func (p *part) parkTurnedBack() (elsewhere bool) {
 	r, rest := p.request, p.receipt.Refusals
-	kept := part{Owner: p.Owner, request: r, exemplars: p.exemplars, receipt: p.receipt}
+	kept := part{Owner: p.Owner, request: r, bundle: p.bundle, exemplars: p.exemplars, receipt: p.receipt}
 	kept.receipt.Refusals = nil
 	for n, next := 0, p.first; n < p.records; n++ {
 		i, reason := next, write.Accepted

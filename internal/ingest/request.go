@@ -82,8 +82,7 @@ type request struct {
 
 	senders        []sender          // of HA groups
 	senderNumbers  map[string]uint16 // by ID, 1 + the index in senders
-	pulses         []*write.Pulses   // which every part carries
-	pulseBytes     int               // of those
+	bundles        []bundle          // of their pulses
 	standsFor      []int32           // beside the last series, which are stand-ins
 	standInSamples int               // they are the last
 
@@ -94,7 +93,7 @@ type request struct {
 
 	layout  *topology.Layout // by which new parts are cut
 	parts   []part
-	open    []int32 // for each shard, 1 + the index of the part being filled
+	open    []int32 // for each bundle and shard, 1 + the index of the part being filled
 	pending sync.WaitGroup
 	placing
 	refusals
@@ -123,7 +122,8 @@ type requestSeries struct {
 	unknown bool           // to the shard, which must be sent the key
 	grant   grantState
 	state   placeState
-	standIn bool // see addStandIn
+	standIn bool  // see addStandIn
+	bundle  uint8 // of its sender's pulses
 
 	mayHaveCounterpart bool // and so need a stand-in
 }
@@ -149,7 +149,7 @@ func newRequest(layout *topology.Layout, account *budget.Account) *request {
 
 // cutBy closes the parts so far, and has later ones cut by a layout.
 func (r *request) cutBy(layout *topology.Layout) {
-	r.layout, r.open = layout, append(r.open[:0], make([]int32, layout.Span())...)
+	r.layout, r.open = layout, append(r.open[:0], make([]int32, max(len(r.bundles), 1)*layout.Span())...)
 }
 
 // takenBack returns an error once another node has done the request itself. It must not be sent again
@@ -436,7 +436,7 @@ func (r *request) dealFloats(i int) int {
 		s := &samples[i]
 		own := &series[s.series]
 		n := open[layout.Owner(own.place)]
-		if n == 0 || own.state != placed || s.histogram != (span{}) {
+		if n == 0 || own.state != placed || own.bundle != 0 || s.histogram != (span{}) {
 			break
 		}
 		p := &parts[n-1]
@@ -455,11 +455,18 @@ func (r *request) dealFloats(i int) int {
 	return i
 }
 
-// openPart returns a part for a shard that has room for more.
-func (r *request) openPart(shard int) *part {
-	if open := r.open[shard]; open == 0 || r.parts[open-1].bytes >= maxPartBytes {
-		r.parts = append(r.parts, part{request: r, Owner: leader.OwnerIn(r.layout, shard), bytes: r.pulseBytes})
-		r.open[shard] = int32(len(r.parts))
+// openPart returns a part of a bundle for a shard that has room for more.
+func (r *request) openPart(bundle uint8, shard int) *part {
+	open := r.openIn(bundle, shard)
+	if *open == 0 || r.parts[*open-1].bytes >= maxPartBytes {
+		p := part{request: r, Owner: leader.OwnerIn(r.layout, shard), bundle: bundle}
+		p.bytes = p.pulses().bytes
+		r.parts = append(r.parts, p)
+		*open = int32(len(r.parts))
 	}
-	return &r.parts[r.open[shard]-1]
+	return &r.parts[*open-1]
+}
+
+func (r *request) openIn(bundle uint8, shard int) *int32 {
+	return &r.open[int(bundle)*r.layout.Span()+shard]
 }

@@ -54,7 +54,7 @@ func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 
 type overItsRate struct{ noTenants }
 
-func (overItsRate) AdmitSamples(tenant.Scope, int) (time.Duration, error) {
+func (overItsRate) AdmitSamples(tenant.Scope, int, ...Copies) (time.Duration, error) {
 	return time.Second, errBehind
 }
 

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cespare/xxhash/v2"
@@ -10,8 +11,8 @@ import (
 )
 
 const (
-	// mostSenders bounds the HA senders of one request.
-	mostSenders = 2048
+	// mostSenders bounds the HA senders of one request. Each series may have its own, so this is far over the 10,000 of vmagent's batches.
+	mostSenders = math.MaxUint16
 	// senderBytes is what a request holds for each beside its names, and pulseBytes for each of its samples.
 	senderBytes, pulseBytes = 512, 24
 )
@@ -20,6 +21,7 @@ const (
 type sender struct {
 	*decode.Sender
 	pulses           []int64
+	bundle           uint8 // that has those
 	samples, leftOut int
 	dropped          bool // some of its samples have given way to another sender's: see yields
 }
@@ -68,6 +70,26 @@ func (r *request) senderOf(from *decode.Sender) (uint16, error) {
 
 // hasCopies reports whether the request has HA senders whose samples are all stored. It goes by one cluster version, so then all are.
 func (r *request) hasCopies() bool { return len(r.senders) > 0 && r.senders[0].HasCopies() }
+
+// copiesBySender returns none for a request without a tenant, which has no rate.
+func (r *request) copiesBySender() []Copies {
+	if len(r.senders) == 0 || r.tenant.IsZero() {
+		return nil
+	}
+	all := make([]Copies, len(r.senders))
+	for i, s := range r.senders {
+		all[i] = Copies{Group: uint64(s.Group), Sender: xxhash.Sum64String(s.ID)}
+		if !s.HasCopies() {
+			all[i].Group = xxhash.Sum64String(s.GroupLabel + "\xff" + s.GroupName)
+		}
+	}
+	for i := range r.samples {
+		if n := r.series[r.samples[i].series].sender; n != 0 {
+			all[n-1].Samples++
+		}
+	}
+	return all
+}
 
 // HALabels returns the labels by which this node knows HA groups.
 func (r *Router) HALabels() HALabels { return r.ha }

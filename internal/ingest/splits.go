@@ -22,7 +22,7 @@ func (r *request) cutAgain(layout *topology.Layout) []part {
 	exemplars := parked.exemplars
 	for i := range moved {
 		r.dealAgain(&moved[i])
-		r.openPartsForPulses(moved[i].Hashes)
+		r.openPartsForPulses(moved[i].bundle, moved[i].Hashes)
 		exemplars = append(exemplars, moved[i].exemplars...)
 	}
 	slices.Sort(exemplars)

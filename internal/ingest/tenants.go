@@ -23,8 +23,9 @@ type Tenants interface {
 	// OwnerOf returns the tenant of the series that have some value of tenant.StoredLabel.
 	OwnerOf(stored string) (tenant.Scope, error)
 	// AdmitSamples takes samples from a tenant's rate, or says why not, and when to try again. RefundSamples undoes that.
-	AdmitSamples(_ tenant.Scope, samples int) (retryAfter time.Duration, _ error)
-	RefundSamples(_ tenant.Scope, samples int)
+	// Some of the samples may be copies.
+	AdmitSamples(_ tenant.Scope, samples int, _ ...Copies) (retryAfter time.Duration, _ error)
+	RefundSamples(_ tenant.Scope, samples int, _ ...Copies)
 	// NoteDropped counts samples that a tenant's relabelling has dropped.
 	NoteDropped(_ tenant.Scope, samples int)
 	// NearsRate reports whether AdmitSamples may soon refuse a tenant.
@@ -32,6 +33,12 @@ type Tenants interface {
 	// LimitsSeries reports whether a tenant's new series need GrantSeries.
 	LimitsSeries(tenant.Scope) bool
 	GrantSeries(_ context.Context, _ tenant.Scope, _ []Life) (Grant, error)
+}
+
+// Copies are the samples that a request has from one sender of an HA group. Both are named by hashes.
+type Copies struct {
+	Group, Sender uint64
+	Samples       int64
 }
 
 // A Life has the times of the first and the last sample that a request has of a series.
@@ -46,13 +53,13 @@ type Grant struct {
 
 type noTenants struct{ Tenants }
 
-func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
-func (noTenants) OwnerOf(string) (tenant.Scope, error)                  { return tenant.Scope{}, nil }
-func (noTenants) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
-func (noTenants) RefundSamples(tenant.Scope, int)                       {}
-func (noTenants) NoteDropped(tenant.Scope, int)                         {}
-func (noTenants) NearsRate(tenant.Scope) bool                           { return false }
-func (noTenants) LimitsSeries(tenant.Scope) bool                        { return false }
+func (noTenants) SenderOf(*http.Request) (tenant.Scope, error)                     { return tenant.Scope{}, nil }
+func (noTenants) OwnerOf(string) (tenant.Scope, error)                             { return tenant.Scope{}, nil }
+func (noTenants) AdmitSamples(tenant.Scope, int, ...Copies) (time.Duration, error) { return 0, nil }
+func (noTenants) RefundSamples(tenant.Scope, int, ...Copies)                       {}
+func (noTenants) NoteDropped(tenant.Scope, int)                                    {}
+func (noTenants) NearsRate(tenant.Scope) bool                                      { return false }
+func (noTenants) LimitsSeries(tenant.Scope) bool                                   { return false }
 
 // sinkOf returns where a request is decoded to: the request itself, unless its tenant's series are relabelled. A backfill's never are.
 func (r *Router) sinkOf(req *request, backfill bool) decode.Sink {
@@ -63,8 +70,8 @@ func (r *Router) sinkOf(req *request, backfill bool) decode.Sink {
 }
 
 // admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.
-func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int) error {
-	wait, err := r.tenants.AdmitSamples(sender, samples)
+func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int, copies ...Copies) error {
+	wait, err := r.tenants.AdmitSamples(sender, samples, copies...)
 	if err == nil {
 		return nil
 	}
@@ -74,13 +81,14 @@ func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int)
 
 // deliverWithinLimits is deliver, under the limits of the request's tenant.
 func (r *Router) deliverWithinLimits(header http.Header, req *request) error {
-	if err := r.admitRate(header, req.tenant, req.sentSamples()); err != nil {
+	copies := req.copiesBySender()
+	if err := r.admitRate(header, req.tenant, req.sentSamples(), copies...); err != nil {
 		return err
 	}
 	req.needsGrants = r.tenants.LimitsSeries(req.tenant)
 	err := r.deliver(req)
 	if err != nil {
-		r.tenants.RefundSamples(req.tenant, req.sentSamples())
+		r.tenants.RefundSamples(req.tenant, req.sentSamples(), copies...)
 	}
 	return err
 }

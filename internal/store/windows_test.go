@@ -156,11 +156,13 @@ type generous struct {
 	limits, full *atomic.Bool
 }
 
-func (generous) SenderOf(*http.Request) (tenant.Scope, error)          { return tenant.Scope{}, nil }
-func (generous) AdmitSamples(tenant.Scope, int) (time.Duration, error) { return 0, nil }
-func (generous) NoteDropped(tenant.Scope, int)                         {}
-func (generous) RefundSamples(tenant.Scope, int)                       {}
-func (g generous) LimitsSeries(tenant.Scope) bool                      { return g.limits.Load() }
+func (generous) SenderOf(*http.Request) (tenant.Scope, error) { return tenant.Scope{}, nil }
+func (generous) AdmitSamples(tenant.Scope, int, ...ingest.Copies) (time.Duration, error) {
+	return 0, nil
+}
+func (generous) NoteDropped(tenant.Scope, int)                     {}
+func (generous) RefundSamples(tenant.Scope, int, ...ingest.Copies) {}
+func (g generous) LimitsSeries(tenant.Scope) bool                  { return g.limits.Load() }
 
 func (g generous) GrantSeries(_ context.Context, _ tenant.Scope, lives []ingest.Life) (ingest.Grant, error) {
 	return ingest.Grant{Denied: slices.Repeat([]bool{g.full.Load()}, len(lives)), Settle: func() {}}, nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/api/tenancy/tenancypb"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 )
 
@@ -39,6 +40,7 @@ type meter struct {
 	mu               sync.Mutex
 	usage            Usage
 	samples, queries bucket
+	untoldCopies     map[[2]uint64]*tenancypb.Copies // by group and sender
 	habit            habit
 	census           census
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/wire"
+	"github.com/fanoutdb/fanout/internal/ingest"
 )
 
 // Each query node has a token bucket with a tenant's whole rate, and takes from it what the tenant spends on any
@@ -62,7 +65,7 @@ func (b *bucket) take(rate, tokens int64) {
 }
 
 // AdmitSamples takes some samples from a tenant's rate. If that has no room, it returns why, and when to try again.
-func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter time.Duration, _ error) {
+func (d *Directory) AdmitSamples(sender tenant.Scope, samples int, copies ...ingest.Copies) (retryAfter time.Duration, _ error) {
 	name := sender.String()
 	m, rate := d.meters.of(name), d.Limits().Of(name)[settings.SampleRate]
 	m.mu.Lock()
@@ -72,9 +75,33 @@ func (d *Directory) AdmitSamples(sender tenant.Scope, samples int) (retryAfter t
 		m.usage.Refusals[settings.SampleRate]++
 		return wait, errors.New(overLimit(name, settings.SampleRate, rate, "send these samples again later"))
 	}
-	m.samples.take(rate, int64(samples))
+	d.spend(m, rate, int64(samples), copies, 1)
 	m.usage.Samples += int64(samples)
 	return 0, nil
+}
+
+// spend takes samples from a tenant's bucket if sign is 1, and gives them back if it is -1. The caller holds the meter's lock.
+func (d *Directory) spend(m *meter, rate, samples int64, copies []ingest.Copies, sign int64) {
+	if rate == 0 {
+		return
+	}
+	samples *= sign
+	for _, c := range copies {
+		c.Samples *= sign
+		spared := d.groups.spared(m.usage.Name, rate, c)
+		samples -= spared
+		m.noteUntold(c, spared)
+	}
+	m.samples.take(rate, samples)
+}
+
+func (m *meter) noteUntold(c ingest.Copies, spared int64) {
+	if m.untoldCopies == nil {
+		m.untoldCopies = map[[2]uint64]*tenancypb.Copies{}
+	}
+	key := [2]uint64{c.Group, c.Sender}
+	sum := m.untoldCopies[key]
+	m.untoldCopies[key] = &tenancypb.Copies{Group: c.Group, Sender: c.Sender, Samples: sum.GetSamples() + c.Samples, Spared: sum.GetSpared() + spared}
 }
 
 // NearsRate reports whether a tenant has spent half of the samples that it may save up.
@@ -87,11 +114,11 @@ func (d *Directory) NearsRate(sender tenant.Scope) bool {
 }
 
 // RefundSamples gives back the samples of a write that the cluster has failed.
-func (d *Directory) RefundSamples(sender tenant.Scope, samples int) {
+func (d *Directory) RefundSamples(sender tenant.Scope, samples int, copies ...ingest.Copies) {
 	m, rate := d.meters.of(sender.String()), d.Limits().Of(sender.String())[settings.SampleRate]
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.samples.take(rate, -int64(samples))
+	d.spend(m, rate, int64(samples), copies, -1)
 }
 
 // NoteDropped counts samples that a tenant's relabelling has dropped.
@@ -129,13 +156,13 @@ func (d *Directory) shareSpending(ctx context.Context) {
 func (d *Directory) untold() []byte {
 	spent := tenancypb.Spent{Tenants: map[string]*tenancypb.Amounts{}}
 	d.meters.each(func(m *meter) {
-		if m.samples.untold != 0 || m.queries.untold != 0 || m.census.untold {
-			amounts := &tenancypb.Amounts{Samples: m.samples.untold, Queries: m.queries.untold}
+		if m.samples.untold != 0 || m.queries.untold != 0 || m.census.untold || m.untoldCopies != nil {
+			amounts := &tenancypb.Amounts{Samples: m.samples.untold, Queries: m.queries.untold, Copies: slices.Collect(maps.Values(m.untoldCopies))}
 			if m.census.untold {
 				amounts.ActiveSeries = new(m.census.series)
 			}
 			spent.Tenants[m.usage.Name] = amounts
-			m.samples.untold, m.queries.untold, m.census.untold = 0, 0, false
+			m.samples.untold, m.queries.untold, m.census.untold, m.untoldCopies = 0, 0, false, nil
 		}
 	})
 	return wire.Marshal(&spent)
@@ -157,6 +184,10 @@ func (d *Directory) ServeSpent(_ context.Context, request []byte) ([]byte, error
 		m.samples.refill(limits[settings.SampleRate], time.Now())
 		m.queries.refill(limits[settings.QueryRate], time.Now())
 		m.samples.used += float64(amounts.GetSamples())
+		for _, c := range amounts.GetCopies() {
+			spared := d.groups.spared(m.usage.Name, limits[settings.SampleRate], ingest.Copies{Group: c.Group, Sender: c.Sender, Samples: c.Samples})
+			m.samples.used += float64(c.Spared - spared)
+		}
 		m.queries.used += float64(amounts.GetQueries())
 		if amounts.ActiveSeries != nil {
 			m.census.set(amounts.GetActiveSeries())

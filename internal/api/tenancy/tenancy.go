@@ -76,6 +76,7 @@ type Directory struct {
 	cluster Cluster
 	now     func() time.Time // by which samples are old
 	meters  meters
+	groups  groupMeters
 	surges  surgeGate
 	limits  atomic.Pointer[decodedLimits]
 	file    atomic.Pointer[fileLimits]

@@ -201,6 +201,43 @@ func TestATenantGetsItsRateHoweverItIsSpread(t *testing.T) {
 	}
 }
 
+func TestAnHAGroupSpendsWhatItsBusiestSenderDoes(t *testing.T) {
+	for name, c := range map[string]struct {
+		nodes, groups int
+		senders       []int64 // what each sends in a second
+		fits          bool
+	}{
+		"a pair through one node":     {1, 1, []int64{900, 900}, true},
+		"each sender through its own": {3, 1, []int64{900, 900, 900}, true},
+		"two pairs":                   {2, 2, []int64{450, 450}, true},
+		"two pairs that are too busy": {2, 2, []int64{600, 600}, false},
+		"a standby that floods":       {2, 1, []int64{1, 1200}, false},
+		"many made-up senders":        {2, 1, slices.Repeat([]int64{600}, freeSenders+1), false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			inWorld(t, c.nodes, 1, map[settings.Limit]int64{settings.SampleRate: 1000}, func(t *testing.T, w *world) {
+				refused := 0
+				for second := range 100 {
+					for i := range c.groups * len(c.senders) {
+						sender := i % len(c.senders)
+						node, copies := w.nodes[sender%c.nodes], ingest.Copies{Group: uint64(i / len(c.senders)), Sender: uint64(sender), Samples: c.senders[sender]}
+						_, err := node.AdmitSamples(named("a"), int(copies.Samples), copies)
+						if err == nil && second%3 == sender { // The write fails, and is sent again.
+							node.RefundSamples(named("a"), int(copies.Samples), copies)
+							_, err = node.AdmitSamples(named("a"), int(copies.Samples), copies)
+						}
+						if err != nil {
+							refused++
+						}
+					}
+					time.Sleep(time.Second)
+				}
+				require.Equal(t, c.fits, refused == 0, "%d are refused", refused)
+			})
+		})
+	}
+}
+
 func TestQueryNodesTogetherPassALimitOnSeriesByLittle(t *testing.T) {
 	const limit = 100_000
 	for nodes, most := range map[int]int64{1: limit, 4: limit + limit/countShare} {

@@ -71,6 +71,7 @@ type Amounts struct {
 	Samples       int64                  `protobuf:"zigzag64,1,opt,name=samples,proto3" json:"samples,omitempty"` // less those of writes that failed
 	Queries       int64                  `protobuf:"zigzag64,2,opt,name=queries,proto3" json:"queries,omitempty"`
 	ActiveSeries  *int64                 `protobuf:"varint,3,opt,name=active_series,json=activeSeries,proto3,oneof" json:"active_series,omitempty"` // in the whole cluster, if the node has just counted them
+	Copies        []*Copies              `protobuf:"bytes,220,rep,name=copies,proto3" json:"copies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -126,6 +127,82 @@ func (x *Amounts) GetActiveSeries() int64 {
 	return 0
 }
 
+func (x *Amounts) GetCopies() []*Copies {
+	if x != nil {
+		return x.Copies
+	}
+	return nil
+}
+
+// Copies are what one sender of an HA group has sent. Each node works out for itself how many of them count.
+type Copies struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"`
+	Sender        uint64                 `protobuf:"fixed64,2,opt,name=sender,proto3" json:"sender,omitempty"`
+	Samples       int64                  `protobuf:"zigzag64,3,opt,name=samples,proto3" json:"samples,omitempty"`
+	Spared        int64                  `protobuf:"zigzag64,4,opt,name=spared,proto3" json:"spared,omitempty"` // those that Amounts.samples leaves out
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Copies) Reset() {
+	*x = Copies{}
+	mi := &file_internal_api_tenancy_tenancypb_spent_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Copies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Copies) ProtoMessage() {}
+
+func (x *Copies) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_api_tenancy_tenancypb_spent_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Copies.ProtoReflect.Descriptor instead.
+func (*Copies) Descriptor() ([]byte, []int) {
+	return file_internal_api_tenancy_tenancypb_spent_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Copies) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Copies) GetSender() uint64 {
+	if x != nil {
+		return x.Sender
+	}
+	return 0
+}
+
+func (x *Copies) GetSamples() int64 {
+	if x != nil {
+		return x.Samples
+	}
+	return 0
+}
+
+func (x *Copies) GetSpared() int64 {
+	if x != nil {
+		return x.Spared
+	}
+	return 0
+}
+
 var File_internal_api_tenancy_tenancypb_spent_proto protoreflect.FileDescriptor
 
 const file_internal_api_tenancy_tenancypb_spent_proto_rawDesc = "" +
@@ -135,12 +212,18 @@ const file_internal_api_tenancy_tenancypb_spent_proto_rawDesc = "" +
 	"\atenants\x18\x01 \x03(\v2\".fanout.tenancy.Spent.TenantsEntryR\atenants\x1aS\n" +
 	"\fTenantsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.fanout.tenancy.AmountsR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.fanout.tenancy.AmountsR\x05value:\x028\x01\"\xaa\x01\n" +
 	"\aAmounts\x12\x18\n" +
 	"\asamples\x18\x01 \x01(\x12R\asamples\x12\x18\n" +
 	"\aqueries\x18\x02 \x01(\x12R\aqueries\x12(\n" +
-	"\ractive_series\x18\x03 \x01(\x03H\x00R\factiveSeries\x88\x01\x01B\x10\n" +
-	"\x0e_active_seriesB;Z9github.com/fanoutdb/fanout/internal/api/tenancy/tenancypbb\x06proto3"
+	"\ractive_series\x18\x03 \x01(\x03H\x00R\factiveSeries\x88\x01\x01\x12/\n" +
+	"\x06copies\x18\xdc\x01 \x03(\v2\x16.fanout.tenancy.CopiesR\x06copiesB\x10\n" +
+	"\x0e_active_series\"h\n" +
+	"\x06Copies\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x16\n" +
+	"\x06sender\x18\x02 \x01(\x06R\x06sender\x12\x18\n" +
+	"\asamples\x18\x03 \x01(\x12R\asamples\x12\x16\n" +
+	"\x06spared\x18\x04 \x01(\x12R\x06sparedB;Z9github.com/fanoutdb/fanout/internal/api/tenancy/tenancypbb\x06proto3"
 
 var (
 	file_internal_api_tenancy_tenancypb_spent_proto_rawDescOnce sync.Once
@@ -154,20 +237,22 @@ func file_internal_api_tenancy_tenancypb_spent_proto_rawDescGZIP() []byte {
 	return file_internal_api_tenancy_tenancypb_spent_proto_rawDescData
 }
 
-var file_internal_api_tenancy_tenancypb_spent_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_api_tenancy_tenancypb_spent_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_api_tenancy_tenancypb_spent_proto_goTypes = []any{
 	(*Spent)(nil),   // 0: fanout.tenancy.Spent
 	(*Amounts)(nil), // 1: fanout.tenancy.Amounts
-	nil,             // 2: fanout.tenancy.Spent.TenantsEntry
+	(*Copies)(nil),  // 2: fanout.tenancy.Copies
+	nil,             // 3: fanout.tenancy.Spent.TenantsEntry
 }
 var file_internal_api_tenancy_tenancypb_spent_proto_depIdxs = []int32{
-	2, // 0: fanout.tenancy.Spent.tenants:type_name -> fanout.tenancy.Spent.TenantsEntry
-	1, // 1: fanout.tenancy.Spent.TenantsEntry.value:type_name -> fanout.tenancy.Amounts
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: fanout.tenancy.Spent.tenants:type_name -> fanout.tenancy.Spent.TenantsEntry
+	2, // 1: fanout.tenancy.Amounts.copies:type_name -> fanout.tenancy.Copies
+	1, // 2: fanout.tenancy.Spent.TenantsEntry.value:type_name -> fanout.tenancy.Amounts
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_api_tenancy_tenancypb_spent_proto_init() }
@@ -182,7 +267,7 @@ func file_internal_api_tenancy_tenancypb_spent_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_api_tenancy_tenancypb_spent_proto_rawDesc), len(file_internal_api_tenancy_tenancypb_spent_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
