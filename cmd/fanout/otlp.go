@@ -24,7 +24,7 @@ func (f *otlpFlags) add(cmd flagger) {
 	cmd.Flag("otlp.ignore-resource-attributes", "The exceptions to --otlp.promote-all-resource-attributes.").
 		PlaceHolder("NAME,...").SetValue(list(&f.IgnoreResourceAttributes, attributes))
 	cmd.Flag("otlp.translation-strategy", "How names are written: UnderscoreEscapingWithSuffixes, UnderscoreEscapingWithoutSuffixes (as in Mimir), NoUTF8EscapingWithSuffixes or NoTranslation. "+
-		"If it is not given, Mimir's path has Mimir's names, except in a cluster from before 0.4.0.").
+		"If it is not given, Mimir's path has Mimir's names, except in a cluster from 0.3.0 or earlier.").
 		Default(string(f.TranslationStrategy)).IsSetByUser(&f.strategyChosen).EnumVar((*string)(&f.TranslationStrategy),
 		string(otlptranslator.UnderscoreEscapingWithSuffixes), string(otlptranslator.UnderscoreEscapingWithoutSuffixes),
 		string(otlptranslator.NoUTF8EscapingWithSuffixes), string(otlptranslator.NoTranslation))

@@ -153,6 +153,24 @@ func TestHeldExemplarsOutlastARestartAndMoveToTheirShards(t *testing.T) {
 	})
 }
 
+func TestTheFullestShardGetsRoomForHeldExemplars(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, only := startTracedCluster(t, version.V3), point("a", time.Now().UnixMilli(), 1)
+		series := []prompb.TimeSeries{only}
+		for i := range 500 {
+			series = append(series, traceOf(only, fmt.Sprint(i)))
+		}
+		requireStatus(t, http.StatusNoContent, c.write(series...))
+		held := c.router.held
+		nodes := settings.DefaultExemplarMemory/held.ring.Bytes() + 1 // The mean shard would have room for them.
+		need := nodes * held.ring.Bytes()
+		held.Watcher, held.QueryNodes = c.watch("query-1"), func() int { return int(nodes) }
+		require.NoError(t, c.router.leaders.Peers.Version().Raise(version.V5))
+		require.Len(t, c.traces(), 500)
+		require.GreaterOrEqual(t, held.Watcher.Settings().ExemplarMemory, need)
+	})
+}
+
 func TestADeletionTakesBothSendersExemplarsAndStopsTheLaterOnesCopy(t *testing.T) {
 	testCopies(t, func(t *testing.T, c *cluster) {
 		late := sentBy("c", "up", "quantile", "1")

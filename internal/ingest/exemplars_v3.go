@@ -245,15 +245,36 @@ func (h *heldExemplars) serialsOf(ctx context.Context, census deletion.Census) (
 	return serials, err
 }
 
+// fullestShare estimates the largest part of the ring that belongs to one shard. A target's buckets share a shard, so that can be all of it.
+func (h *heldExemplars) fullestShare() float64 {
+	const itemBytes = 48 // beside its labels
+	layout, weights, seen := h.router.leaders.Splits.Layout(), map[int]int{}, map[samples.Digest]int{}
+	total, most := 1, 0
+	for item := range h.ring.All() {
+		digest, weight := samples.DigestOf(item.Series), itemBytes+int(item.Labels.ByteSize())
+		shard, known := seen[digest]
+		if !known {
+			shard = layout.Owner(topology.HashOfPairs(samples.KeyPairs(item.Series)))
+			seen[digest], weight = shard, weight+itemBytes+len(item.Series)
+		}
+		weights[shard] += weight
+		total, most = total+weight, max(most, weights[shard])
+	}
+	return float64(most) / float64(total)
+}
+
 // makeRoom takes every query node to hold as many as this one.
 func (h *heldExemplars) makeRoom(ctx context.Context) error {
 	if h.Watcher == nil {
 		return nil
 	}
 	const slack, mebibyte = 1.25, 1 << 20
-	share := slack * float64(h.ring.Bytes()) * float64(h.QueryNodes()) / float64(h.router.leaders.Splits.Layout().Len())
-	need := min(int64(math.Ceil(share/mebibyte))*mebibyte, mostRoomMade)
-	if need <= max(h.Watcher.Settings().ExemplarMemory, settings.DefaultExemplarMemory) {
+	share := slack * float64(h.ring.Bytes()) * float64(h.QueryNodes()) * h.fullestShare()
+	need, room := int64(math.Ceil(share/mebibyte))*mebibyte, max(h.Watcher.Settings().ExemplarMemory, settings.DefaultExemplarMemory)
+	if need > max(room, mostRoomMade) {
+		h.router.logger.Warn("a shard may lack the room for all of this node's exemplars, and then keeps the newest", "need", need, "room", max(room, mostRoomMade))
+	}
+	if need = min(need, mostRoomMade); need <= room {
 		return nil
 	}
 	h.router.logger.Info("raising --exemplar-memory, so that the shards can take this node's exemplars", "bytes", need)

@@ -211,7 +211,7 @@ func (n *Node) serveSummary(_ context.Context, request []byte) ([]byte, error) {
 func (n *Node) progress(s shard.Status) feed.Progress {
 	return feed.Progress{
 		Serving:  s.Serving && !s.Unconfirmed && s.Settled != math.MinInt64, // a new shard has no seal to vouch for until its first entry
-		SafeTime: s.SafeTime, Seal: s.Seal, Hindsight: s.Hindsight, Settled: s.Settled, HiddenBefore: s.HiddenBefore, LacksBefore: s.LacksBefore,
+		SafeTime: s.SafeTime, Seal: s.Seal, Hindsight: s.Hindsight, Settled: s.Settled, HiddenBefore: s.HiddenBefore, LacksBefore: s.LacksBefore, Past: s.Past,
 		Lag: max(0, s.Now-s.SafeTime), Ahead: max(0, s.Now-n.config.Now().UnixMilli()),
 	}
 }

@@ -61,8 +61,9 @@ var programs = map[string]func() string{
 		thresholds := must(os.ReadFile(filepath.Join(moduleRoot(), "test/tiny/thresholds.txt")))
 		return buildEdited("fanout-tiny", must(overlay.Tiny(string(thresholds))), false)
 	},
-	"fanout-last": func() string { return buildCommit("fanout-last", lastRelease) },
-	"fanout-lab":  func() string { return build("fanout-lab", false) },
+	"fanout-" + string(Version3): Version3.build,
+	"fanout-" + string(Version4): Version4.build,
+	"fanout-lab":                 func() string { return build("fanout-lab", false) },
 }
 
 // Program returns the path of one that it builds on first use: fanout, fanout-lab, fanout-busy (see overlay.Busy), fanout-shifted (see

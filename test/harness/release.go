@@ -10,26 +10,32 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// lastRelease is the commit of 0.3.0.
-const lastRelease = "89f18cae"
+// A Release is the commit of one that can be upgraded zone by zone to this build.
+type Release string
 
-// LastRelease returns the path of the last release's program, which it builds from the repository's history.
+const (
+	Version3 Release = "89f18cae" // 0.3.0
+	Version4 Release = "8d057ec8" // 0.4.0-pre
+)
+
+// Program returns the path of the release's program, which it builds from the repository's history.
 // Without that history it skips the test, or in CI fails it.
-func LastRelease(t testing.TB) string {
+func (r Release) Program(t testing.TB) string {
 	t.Helper()
-	if out, err := Run(t, Need(t, "git"), "-C", moduleRoot(), "cat-file", "-e", lastRelease); err != nil {
-		require.Empty(t, os.Getenv("CI"), "this checkout lacks the last release, and CI skips nothing: %s", out)
-		t.Skipf("this checkout lacks the last release: %s", out)
+	if out, err := Run(t, Need(t, "git"), "-C", moduleRoot(), "cat-file", "-e", string(r)); err != nil {
+		require.Empty(t, os.Getenv("CI"), "this checkout lacks the release %s, and CI skips nothing: %s", r, out)
+		t.Skipf("this checkout lacks the release %s: %s", r, out)
 	}
-	return Program("fanout-last")
+	return Program("fanout-" + string(r))
 }
 
-func buildCommit(name, commit string) string {
+func (r Release) build() string {
+	name := "fanout-" + string(r)
 	path, source := filepath.Join(binDir, name), must(os.MkdirTemp("", name))
 	defer os.RemoveAll(source)
 	for _, argv := range [][]string{
 		{"git", "clone", "--shared", "--no-checkout", moduleRoot(), source},
-		{"git", "-C", source, "checkout", commit},
+		{"git", "-C", source, "checkout", string(r)},
 		{"go", "-C", source, "build", "-trimpath", "-o", path, "./cmd/fanout"},
 	} {
 		if out, err := exec.Command(argv[0], argv[1:]...).CombinedOutput(); err != nil {

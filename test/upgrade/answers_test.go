@@ -32,11 +32,20 @@ func callsOf(metric string) (queries []string) {
 	return queries
 }
 
-// A release that changes a function on purpose leaves it out here, and names it in the changelog.
-func TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer(t *testing.T) {
+func TestAnUpgradeFromVersion3ChangesNoSealedAnswer(t *testing.T) {
 	t.Parallel()
+	checkSealedAnswers(t, harness.Version3)
+}
+
+func TestAnUpgradeFromVersion4ChangesNoSealedAnswer(t *testing.T) {
+	t.Parallel()
+	checkSealedAnswers(t, harness.Version4)
+}
+
+// A release that changes a function on purpose leaves it out here, and names it in the changelog.
+func checkSealedAnswers(t *testing.T, from harness.Release) {
 	const scrapes = 40
-	c, start := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), "--stores=3"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
+	c, start := harness.UpInstalled(t, from.Program(t), t.TempDir(), "--stores=3"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
 	var batch []prompb.TimeSeries
 	for i := range 12 {
 		floats := harness.Series(start, time.Minute, scrapes, func(j int) float64 { return float64((i+1)*(j%17)) / 97 }, "floats", "i", fmt.Sprint(i/4), "le", []string{"1", "2", "4", "+Inf"}[i%4])
@@ -67,10 +76,19 @@ func TestAnUpgradeFromTheLastReleaseChangesNoSealedAnswer(t *testing.T) {
 	}
 }
 
-func TestAnUpgradeFromTheLastReleaseKeepsTheCache(t *testing.T) {
+func TestAnUpgradeFromVersion3KeepsTheCache(t *testing.T) {
 	t.Parallel()
+	checkKeptCache(t, harness.Version3)
+}
+
+func TestAnUpgradeFromVersion4KeepsTheCache(t *testing.T) {
+	t.Parallel()
+	checkKeptCache(t, harness.Version4)
+}
+
+func checkKeptCache(t *testing.T, from harness.Release) {
 	const steps = 100
-	c, start := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), "--stores=3", "--queries=1"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
+	c, start := harness.UpInstalled(t, from.Program(t), t.TempDir(), "--stores=3", "--queries=1"), time.Now().Add(-24*time.Hour).Truncate(time.Hour)
 	c.Backfill(harness.Series(start, time.Minute, steps, func(i int) float64 { return float64(i*i) / 7 }, "requests_total")).OK()
 	ask := func(client harness.Client) (r harness.Response) {
 		harness.Eventually(t, func() error {
@@ -83,7 +101,7 @@ func TestAnUpgradeFromTheLastReleaseKeepsTheCache(t *testing.T) {
 	harness.Eventually(t, func() error {
 		ask(c.Via("query-0"))
 		time.Sleep(2 * time.Second) // The files are written each second.
-		replace(c, harness.LastRelease(t), "query-0")
+		replace(c, from.Program(t), "query-0")
 		if cached := ask(c.Via("query-0")).Stats().CachedSteps; cached != steps {
 			return fmt.Errorf("the last release has kept %d steps", cached)
 		}

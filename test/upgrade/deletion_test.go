@@ -31,9 +31,18 @@ func writeDescribed(t *testing.T, c harness.Client, metric, word string) {
 	})
 }
 
-func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
+func TestASeriesIsDeletedAndWrittenAgainAtEachStepFromVersion3(t *testing.T) {
 	t.Parallel()
-	old, next := harness.LastRelease(t), harness.Program("fanout-quick")
+	checkDeletions(t, harness.Version3)
+}
+
+func TestASeriesIsDeletedAndWrittenAgainAtEachStepFromVersion4(t *testing.T) {
+	t.Parallel()
+	checkDeletions(t, harness.Version4)
+}
+
+func checkDeletions(t *testing.T, from harness.Release) {
+	old, next := from.Program(t), harness.Program("fanout-quick")
 	c := harness.UpInstalled(t, old, t.TempDir(), "--stores=3", "--web.enable-admin-api")
 	const admin = "/api/v1/admin/tsdb/"
 	nodes, words := []string{"query-0", "query-1"}, 0
@@ -80,10 +89,10 @@ func TestASeriesIsDeletedAndWrittenAgainAtEachStepOfAnUpgrade(t *testing.T) {
 	harness.MustRun(t, old, "settings", "--url", c.URL, "--retention", "60d")
 	replace(c, next, "query-0")
 	use("all zones")
-	output, _ := harness.Run(t, next, "settings", "--url", c.URL, "--exemplar-memory", "16MiB")
-	require.Contains(t, output, "--finish")
-	output, _ = harness.Run(t, next, "settings", "--url", c.URL, "--placement", "windows")
-	require.Contains(t, output, "--finish")
+	for _, setting := range []string{"--exemplar-memory=16MiB", "--placement=windows"} { // which came with version 4
+		output, _ := harness.Run(t, next, "settings", "--url", c.URL, setting)
+		require.Equal(t, from == harness.Version3, strings.Contains(output, "--finish"), output)
+	}
 	harness.MustRun(t, next, "upgrade", "--url", c.URL, "--finish")
 	use("finished")
 	for _, n := range c.Nodes {

@@ -65,9 +65,18 @@ func (m *team) check(step string) {
 	harness.Eventually(m.t, func() error { return m.Get(rulesPath + "/totals").Err() })
 }
 
-func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgrade(t *testing.T) {
+func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgradeFromVersion3(t *testing.T) {
 	t.Parallel()
-	old, next := harness.LastRelease(t), harness.Program("fanout-quick")
+	checkFeatures(t, harness.Version3)
+}
+
+func TestPairsTenantsRulesDeletionsAndSplitsOutlastAnUpgradeFromVersion4(t *testing.T) {
+	t.Parallel()
+	checkFeatures(t, harness.Version4)
+}
+
+func checkFeatures(t *testing.T, from harness.Release) {
+	old, next := from.Program(t), harness.Program("fanout-quick")
 	c := harness.UpInstalled(t, old, t.TempDir(), "--stores=3", "--tenants", "--enable-rules-api", "--web.enable-admin-api")
 	teams := []*team{
 		{Client: c.Via("query-0").With("X-Scope-OrgID", "a"), t: t, value: 1},

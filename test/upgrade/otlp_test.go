@@ -26,7 +26,7 @@ func TestOnlyANewClusterHasMimirsNamesAtMimirsPath(t *testing.T) {
 	}
 	small := []string{"--stores=3", "--queries=1"}
 
-	c := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), small...)
+	c := harness.UpInstalled(t, harness.Version3.Program(t), t.TempDir(), small...)
 	require.Equal(t, "http_sent_bytes_total", nameAt(c, mimirs))
 	c.Stop()
 	c = harness.UpIn(t, c.Dir, "--retention=40d")

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/test/harness"
 )
@@ -67,7 +68,7 @@ func (s *scraper) run(ctx context.Context, t *testing.T) {
 func TestAPairGoesThroughAnUpgradeWithNoHoleResetOrLastingDouble(t *testing.T) {
 	t.Parallel()
 	next := harness.Program("fanout-quick")
-	c := harness.UpInstalled(t, harness.LastRelease(t), t.TempDir(), "--stores=3")
+	c := harness.UpInstalled(t, harness.Version3.Program(t), t.TempDir(), "--stores=3")
 	var state atomic.Int64
 	senders := []*scraper{{Client: c.Via("query-0"), name: "b", state: &state}, {Client: c.Via("query-1"), name: "a", state: &state}}
 	ctx, stop := context.WithCancel(t.Context())
@@ -133,7 +134,7 @@ func TestAnUpgradeIsNotFinishedWhileStoresLackTheMemoryForPairs(t *testing.T) {
 	const series = 36_000 // of the 65,536 that 64 MiB are meant for
 	next, dir, now := harness.Program("fanout-quick"), t.TempDir(), time.Now()
 	small := []string{"--stores=3", "--memory-limit=64MiB", "--query-memory-limit=512MiB"}
-	c := harness.UpInstalled(t, harness.LastRelease(t), dir, small...)
+	c := harness.UpInstalled(t, harness.Version3.Program(t), dir, small...)
 	write := func(sender string, at time.Time) {
 		for first := 0; first < series; first += 2000 {
 			var batch []prompb.TimeSeries
@@ -158,6 +159,6 @@ func TestAnUpgradeIsNotFinishedWhileStoresLackTheMemoryForPairs(t *testing.T) {
 	c.Stop()
 
 	c = harness.UpInstalled(t, next, dir, "--stores=3", "--memory-limit=128MiB", "--query-memory-limit=512MiB")
-	require.Contains(t, harness.MustRun(t, next, "upgrade", "--url", c.URL), "The cluster is at version 4.")
+	require.Contains(t, harness.MustRun(t, next, "upgrade", "--url", c.URL), fmt.Sprintf("The cluster is at version %d.", version.Newest))
 	require.EqualValues(t, series, c.Strong().Query("count(paired)", now).Vector()[0].Value)
 }

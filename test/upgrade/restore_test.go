@@ -15,9 +15,18 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-func TestAQueryNodeBringsRestoredStoresBackToItsVersion(t *testing.T) {
+func TestAQueryNodeBringsRestoredStoresBackFromVersion3(t *testing.T) {
 	t.Parallel()
-	last, next, backups, now := harness.LastRelease(t), harness.Program("fanout-quick"), t.TempDir(), time.Now()
+	checkRestoredStores(t, harness.Version3)
+}
+
+func TestAQueryNodeBringsRestoredStoresBackFromVersion4(t *testing.T) {
+	t.Parallel()
+	checkRestoredStores(t, harness.Version4)
+}
+
+func checkRestoredStores(t *testing.T, from harness.Release) {
+	last, next, backups, now := from.Program(t), harness.Program("fanout-quick"), t.TempDir(), time.Now()
 	c := harness.UpInstalled(t, last, t.TempDir(), "--stores=3")
 	c.Write(harness.Sample(now, 1, "kept")).OK()
 	harness.MustRun(t, last, "backup", "--url", c.URL, "--to", backups)
@@ -34,7 +43,12 @@ func TestAQueryNodeBringsRestoredStoresBackToItsVersion(t *testing.T) {
 		require.NoError(t, os.RemoveAll(data))
 		harness.MustRun(t, next, "restore", "--from", backups, "--topology", filepath.Join(c.Dir, launch.TopologyFile), "--name", name, "--dir", data)
 	}
+	c.Signal(syscall.SIGKILL, "query-1") // which must not hold it up
 	c.Restart(stores...)
+	c.Client = c.Via("query-0")
+	paired := harness.Sample(time.Now(), 1, "paired", "cluster", "prod", "__replica__", "a")
+	harness.Eventually(t, func() error { return c.Write(paired).Err() })
+	c.Restart("query-1")
 	harness.Eventually(t, func() error {
 		if report, _ := harness.Run(t, next, "upgrade", "--url", c.URL); !strings.Contains(report, "There is no upgrade left") {
 			return errors.New(report)

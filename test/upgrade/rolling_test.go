@@ -33,9 +33,18 @@ func upgradeTo(t *testing.T, next string) (report string, err error) {
 	return upgrade(t, harness.Program("fanout-quick"), next, "--changed-function", overlay.ChangedInNext)
 }
 
-func TestAnUpgradeFromTheLastReleaseFailsNoRequest(t *testing.T) {
+func TestAnUpgradeFromVersion3FailsNoRequest(t *testing.T) {
 	t.Parallel()
-	report, err := upgrade(t, harness.LastRelease(t), harness.Program("fanout-quick"))
+	upgradeFrom(t, harness.Version3)
+}
+
+func TestAnUpgradeFromVersion4FailsNoRequest(t *testing.T) {
+	t.Parallel()
+	upgradeFrom(t, harness.Version4)
+}
+
+func upgradeFrom(t *testing.T, from harness.Release) {
+	report, err := upgrade(t, from.Program(t), harness.Program("fanout-quick"))
 	t.Log(report)
 	require.NoError(t, err)
 }

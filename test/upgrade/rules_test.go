@@ -12,16 +12,25 @@ import (
 	"github.com/fanoutdb/fanout/test/harness"
 )
 
-// Each release takes groups over from the other. At the end only the record has their text.
-func TestTheRulesOfFilesGoOnThroughAnUpgrade(t *testing.T) {
+func TestTheRulesOfFilesGoOnThroughAnUpgradeFromVersion3(t *testing.T) {
 	t.Parallel()
+	checkRulesOfFiles(t, harness.Version3)
+}
+
+func TestTheRulesOfFilesGoOnThroughAnUpgradeFromVersion4(t *testing.T) {
+	t.Parallel()
+	checkRulesOfFiles(t, harness.Version4)
+}
+
+// Each release takes groups over from the other. At the end only the record has their text.
+func checkRulesOfFiles(t *testing.T, from harness.Release) {
 	const groups = 8
 	text, path := "groups:\n", filepath.Join(t.TempDir(), "rules.yml")
 	for i := range groups {
 		text += fmt.Sprintf("- {name: g%d, interval: 1s, query_offset: 0s, labels: {g: '%[1]d'}, rules: [{record: beat, expr: vector(1)}, {alert: A, expr: vector(1), for: 1h}]}\n", i)
 	}
 	require.NoError(t, os.WriteFile(path, []byte(text), 0o600))
-	old, next := harness.LastRelease(t), harness.Program("fanout-quick")
+	old, next := from.Program(t), harness.Program("fanout-quick")
 	c := harness.UpInstalled(t, old, t.TempDir(), "--stores=3", "--rule-files", path)
 	m := &team{Client: c.Client, t: t}
 	goOn := func() {

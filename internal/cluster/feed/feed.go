@@ -57,6 +57,7 @@ type Progress struct {
 
 	HiddenBefore int64 // earlier samples had expired by SafeTime
 	LacksBefore  int64 // the shard has deleted earlier samples at some time, whatever retention is now
+	Past         Past
 
 	// Applied is the index of the last entry that it has applied. No entry after Written has added or deleted a sample that could be seen.
 	Applied, Written uint64

@@ -103,7 +103,7 @@ func (r *Replica) proto() *feedpb.Replica {
 		HasRows: r.HasRows, GoneBack: r.GoneBack, Unconfirmed: r.Unconfirmed,
 		Progress: &feedpb.Progress{
 			Serving: r.Serving, SafeTime: r.SafeTime, Seal: r.Seal, Hindsight: r.Hindsight, Settled: r.Settled, Lag: r.Lag, Ahead: r.Ahead,
-			HiddenBefore: r.HiddenBefore, LacksBefore: r.LacksBefore, Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
+			HiddenBefore: r.HiddenBefore, LacksBefore: r.LacksBefore, Past: uint32(r.Past), Applied: r.Applied, Written: r.Written, DeletedAt: r.DeletedAt,
 		},
 		Uptime: &feedpb.Uptime{Through: r.Uptime.Through, Began: r.Uptime.Began, Ended: r.Uptime.Ended, Since: r.Uptime.Since},
 	}
@@ -142,7 +142,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		HasRows: m.HasRows, GoneBack: m.GoneBack, Unconfirmed: m.Unconfirmed,
 		Progress: Progress{
 			Serving: p.Serving, SafeTime: p.SafeTime, Seal: p.Seal, Hindsight: p.Hindsight, Settled: p.Settled, Lag: p.Lag, Ahead: p.Ahead,
-			HiddenBefore: p.HiddenBefore, LacksBefore: p.LacksBefore, Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
+			HiddenBefore: p.HiddenBefore, LacksBefore: p.LacksBefore, Past: Past(p.Past), Applied: p.Applied, Written: p.Written, DeletedAt: p.DeletedAt,
 		},
 		Uptime: Uptime{Through: u.Through, Began: u.Began, Ended: u.Ended, Since: u.Since},
 	}

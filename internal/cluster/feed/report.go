@@ -82,8 +82,9 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 		best := &w.shards[replica.Shard].best
 		resum = resum || best.SafeTime == w.heard && replica.SafeTime > w.heard || w.shards[replica.Shard].clock.trusted != w.trustsClocks.Load()
 		if replica.SafeTime >= best.SafeTime {
-			best.HiddenBefore, best.LacksBefore = replica.HiddenBefore, replica.LacksBefore
+			best.HiddenBefore = replica.HiddenBefore
 		}
+		best.LacksBefore = max(best.LacksBefore, replica.LacksBefore)
 		best.SafeTime, best.Seal = max(best.SafeTime, replica.SafeTime), max(best.Seal, replica.Seal)
 		if replica.DeletedAt > best.DeletedAt {
 			best.DeletedAt, w.shards[replica.Shard].deletionHeardAt = replica.DeletedAt, s.heardAt

@@ -50,7 +50,7 @@ func (w *Watcher) makeRecords(n int) {
 
 func (r *shardRecord) forgetProgress() {
 	r.pinned = position{}
-	r.best = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64}
+	r.best = Progress{SafeTime: math.MinInt64, Seal: math.MinInt64, Settled: math.MinInt64, LacksBefore: math.MinInt64}
 	r.seal, r.final = math.MinInt64, math.MinInt64
 }
 

@@ -39,7 +39,7 @@ func (w *Watcher) unevenness(v *View) *Unevenness {
 			u.Having.Add(shard)
 		}
 	}
-	if u.Having.Len() == 0 {
+	if u.Having.Len() == 0 || w.guessedBefore() >= u.Before {
 		return nil
 	}
 	return new(u)

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -101,6 +102,12 @@ func (s Survey) CanFinish() error {
 	return cmp.Or(
 		s.blame("these nodes do not answer, so start them or remove them from the topology", func(n Node) bool { return n.Problem != "" }),
 		s.blame(fmt.Sprintf("these nodes cannot run cluster version %d, so give them the new binary", s.Target()), func(n Node) bool { return n.Newest < s.Target() }))
+}
+
+// CanReturnTo reports whether a version that the cluster has reached before may be put in force again. Every node could run it
+// then, so only one that shows an older build stands in the way, and not one that is silent.
+func (s Survey) CanReturnTo(v version.Cluster) bool {
+	return s.Compatible() == nil && !slices.ContainsFunc(s, func(n Node) bool { return n.Problem == "" && n.Newest < v })
 }
 
 // Finished returns nil if every node goes by Target and has its data in that version.

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
 
 func TestWhatIsLeftOfAnUpgrade(t *testing.T) {
@@ -24,4 +26,11 @@ func TestWhatIsLeftOfAnUpgrade(t *testing.T) {
 		require.Regexp(t, c.left, s.Finished())
 	}
 	require.NoError(t, Survey{done, done}.Finished())
+}
+
+func TestOnlyAnOlderBuildKeepsAClusterFromAVersionThatItHadReached(t *testing.T) {
+	running := Node{InForce: 4, Newest: 5}
+	require.True(t, Survey{running, {Problem: "down"}, {InForce: 3, Newest: 4}}.CanReturnTo(4))
+	require.False(t, Survey{running, {InForce: 3, Newest: 3}}.CanReturnTo(4))
+	require.False(t, Survey{running, {Problem: "it speaks 2 to 3: " + transport.VersionAdvice}}.CanReturnTo(4))
 }

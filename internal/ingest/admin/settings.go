@@ -81,6 +81,9 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 // RaiseVersion is ChangeSettings for the cluster version. The caller has made sure that every node can run v.
 func (c *Client) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cluster) error {
 	_, err := c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+		if s.ClusterVersion < version.V5 && v >= version.V5 {
+			s.PartialBefore = max(s.PartialBefore, w.GuessedBefore())
+		}
 		s.ClusterVersion = max(s.ClusterVersion, v)
 		return s
 	})
@@ -105,7 +108,7 @@ func (c *Client) KeepVersion(ctx context.Context, w *feed.Watcher, current func(
 			continue
 		}
 		try, cancel := context.WithTimeout(ctx, versionTimeout)
-		if upgrade.Ask(try, c.leaders.Peers, current().Nodes).CanFinish() == nil && c.RaiseVersion(try, w, own) == nil {
+		if upgrade.Ask(try, c.leaders.Peers, current().Nodes).CanReturnTo(own) && c.RaiseVersion(try, w, own) == nil {
 			c.logger.Warn("the stores had gone back to before an upgrade, which has been finished again", "clusterVersion", own)
 		}
 		cancel()

@@ -7,6 +7,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 )
@@ -95,6 +96,18 @@ func (m *Machine) inferLacksBefore() int64 {
 	return before
 }
 
+// past lets query nodes tell how far to trust that.
+func (m *Machine) past() feed.Past {
+	past := feed.PastReported
+	if m.recovery != 0 {
+		past |= feed.Restored
+	}
+	if m.db.Deleted() < m.expiry.lacksBefore {
+		past |= feed.Reopened
+	}
+	return past
+}
+
 // reopen has the DB take samples of times that it had deleted, now that retention reaches back to them again. It holds
 // up the shard's writes, so it is left until a backfill needs it.
 func (m *Machine) reopen() error {
@@ -142,6 +155,7 @@ type Policy struct {
 	HiddenBefore    int64 // earlier samples have expired
 	DeletedBefore   int64 // and these cannot be brought back
 	LacksBefore     int64 // see expiry
+	Past            feed.Past
 	Gap             Gap
 	Cuts, DueCut    retention.EncodedHorizons // those that it has obeyed, and in the deciding shard the next
 	confirmed       int64                     // see expiry
@@ -152,7 +166,7 @@ func (m *Machine) showPolicy() {
 	if old := m.shownSettings.Load(); old == nil || *old != m.settings {
 		m.shownSettings.Store(new(m.settings))
 	}
-	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.lacksBefore, m.expiry.gap, m.settings.Retentions.Cuts, m.shorter.due, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
+	now := Policy{m.settings.Version, m.expiry.hidden(), m.expiry.deleted, m.expiry.lacksBefore, m.past(), m.expiry.gap, m.settings.Retentions.Cuts, m.shorter.due, m.expiry.confirmed, m.expiry.isDue() || m.expiry.restored}
 	old := m.shownPolicy.Load()
 	if old != nil && *old == now {
 		return

@@ -634,6 +634,7 @@ type Progress struct {
 	Written       uint64                 `protobuf:"varint,9,opt,name=written,proto3" json:"written,omitempty"`
 	LacksBefore   int64                  `protobuf:"varint,14,opt,name=lacks_before,json=lacksBefore,proto3" json:"lacks_before,omitempty"`
 	DeletedAt     int64                  `protobuf:"varint,15,opt,name=deleted_at,json=deletedAt,proto3" json:"deleted_at,omitempty"`
+	Past          uint32                 `protobuf:"varint,22,opt,name=past,proto3" json:"past,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *Progress) GetLacksBefore() int64 {
 func (x *Progress) GetDeletedAt() int64 {
 	if x != nil {
 		return x.DeletedAt
+	}
+	return 0
+}
+
+func (x *Progress) GetPast() uint32 {
+	if x != nil {
+		return x.Past
 	}
 	return 0
 }
@@ -1279,7 +1287,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x05first\x18\x03 \x01(\x06R\x05first\x12\x12\n" +
 	"\x04last\x18\x04 \x01(\x06R\x04last\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x14\n" +
-	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xd0\x02\n" +
+	"\x05stamp\x18\x06 \x01(\x03R\x05stamp\"\xe4\x02\n" +
 	"\bProgress\x12\x18\n" +
 	"\aserving\x18\x01 \x01(\bR\aserving\x12\x1b\n" +
 	"\tsafe_time\x18\x02 \x01(\x03R\bsafeTime\x12\x12\n" +
@@ -1293,7 +1301,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\awritten\x18\t \x01(\x04R\awritten\x12!\n" +
 	"\flacks_before\x18\x0e \x01(\x03R\vlacksBefore\x12\x1d\n" +
 	"\n" +
-	"deleted_at\x18\x0f \x01(\x03R\tdeletedAt\"d\n" +
+	"deleted_at\x18\x0f \x01(\x03R\tdeletedAt\x12\x12\n" +
+	"\x04past\x18\x16 \x01(\rR\x04past\"d\n" +
 	"\x06Uptime\x12\x18\n" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
