@@ -36,10 +36,11 @@ func (s *server) heldExemplars(ctx context.Context, lookup []byte) (exemplars.Fo
 		return exemplars.Found{}, err
 	}
 	// A node that may begin a read has heard of every deletion that has been answered.
-	if _, err := s.Query.Begin(ctx, f.Lookup.MinT, f.Lookup.MaxT, query.Options{Tenants: f.Tenants}, account); err != nil {
+	read, err := s.Query.Begin(ctx, f.Lookup.MinT, f.Lookup.MaxT, query.Options{Tenants: f.Tenants}, account)
+	if err != nil {
 		return exemplars.Found{}, err
 	}
-	return s.Ingest.HeldExemplars(ctx, exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}, account)
+	return s.Ingest.HeldExemplars(ctx, exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: max(f.Lookup.MinT, read.Demand.HiddenBefore), MaxT: f.Lookup.MaxT}, account)
 }
 
 // findExemplars asks the shards or, under cluster version 3, the query nodes.

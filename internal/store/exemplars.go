@@ -9,6 +9,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/scatter"
 	"github.com/fanoutdb/fanout/internal/promql/plan"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
 
 func (n *Node) serveExemplars() {
@@ -38,7 +39,11 @@ func (n *Node) handleExemplars(ctx context.Context, request []byte) ([]byte, err
 	if err != nil {
 		return nil, failure.New(failure.Unavailable, "%w", err)
 	}
-	found, err := r.Exemplars().Find(exemplars.Query{Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: f.Lookup.MinT, MaxT: f.Lookup.MaxT}, search.MostBytes, account)
+	hidden, retired := samples.FloorOfKey(before.hidden), samples.FloorOfKey(r.Samples().Retired())
+	found, err := r.Exemplars().Find(exemplars.Query{
+		Tenants: f.Tenants, Selectors: f.Lookup.Matchers, MinT: max(f.Lookup.MinT, search.Demand.HiddenBefore), MaxT: f.Lookup.MaxT,
+		ExpiredBefore: func(key []byte) int64 { return max(hidden(key), retired(key)) },
+	}, search.MostBytes, account)
 	if err != nil {
 		return nil, err
 	}

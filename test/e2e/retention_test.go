@@ -58,3 +58,18 @@ func TestRetentionByTenantAndBySelector(t *testing.T) {
 		require.Contains(t, out, want)
 	}
 }
+
+func TestExemplarsExpireAndComeBackWithTheirSeries(t *testing.T) {
+	t.Parallel()
+	c := harness.Up(t, "--stores", "3")
+	c.Backfill(traced(harness.Sample(time.Now().Add(-8*time.Hour), 1, "logins"), "abc")).OK()
+	for _, step := range []struct {
+		flag, value string
+		shows       bool
+	}{
+		{"--retention-filter", "logins:2h", false}, {"--retention-filter", "logins:default", true}, {"--retention", "3h", false}, {"--retention", "1d", true},
+	} {
+		changeSettings(t, c.Client, step.flag, step.value)
+		require.Equal(t, step.shows, exemplarsOf(c.Strong(), "logins") != noExemplars, step)
+	}
+}

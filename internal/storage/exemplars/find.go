@@ -21,6 +21,8 @@ type Query struct {
 	Tenants    tenant.Scope
 	Selectors  [][]*labels.Matcher
 	MinT, MaxT int64
+	// ExpiredBefore, unless it is nil, gives the time before which the series with some key has expired.
+	ExpiredBefore func(key []byte) int64
 }
 
 // MostFoundBytes bounds one ring's answer to about 3,500 exemplars, which are more than a graph can show.
@@ -78,7 +80,7 @@ func (r *Ring) Find(q Query, most int64, account *budget.Account) (Found, error)
 			return Found{}, err
 		}
 		for _, e := range c.entries {
-			if matches[e.place] && q.MinT <= e.T && e.T <= q.MaxT {
+			if matches[e.place] && q.MinT <= e.T && e.T <= q.MaxT && (q.ExpiredBefore == nil || e.T >= q.ExpiredBefore(c.series[e.place])) {
 				if all, err = budget.Grow(account, all, 1); err != nil {
 					return Found{}, err
 				}

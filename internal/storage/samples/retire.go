@@ -53,6 +53,13 @@ func (db *DB) ResumeRetired(floors *retention.Floors) {
 // Retired returns the floors of the last Retire, or nil if Reopen has come since.
 func (db *DB) Retired() *retention.Floors { return db.layout.Load().retired }
 
+// FloorOfKey returns a function that gives the floor of the series with some key.
+func FloorOfKey(floors *retention.Floors) func(key []byte) int64 {
+	return retention.Classifier(floors, func(name string) func([]byte) string {
+		return func(key []byte) string { return KeyValue(key, name) }
+	})
+}
+
 // HideSome has a view that has yet to be read hide each series' samples before its floor too.
 func (v *View) HideSome(floors *retention.Floors) { v.hidden = floors }
 

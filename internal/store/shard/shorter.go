@@ -80,9 +80,7 @@ func (m *Machine) ageShorter(recovered bool) error {
 		return err
 	}
 	s.refused, s.raised = refused, retired.Beyond(expired).Latest() > m.expiry.hidden()
-	s.floorOf = retention.Classifier(refused, func(name string) func([]byte) string {
-		return func(key []byte) string { return samples.KeyValue(key, name) }
-	})
+	s.floorOf = samples.FloorOfKey(refused)
 	if m.config.Shard == settings.DecidingShard {
 		s.hide(m.settings.Horizon(basis.minute, cutStep), m.expiry.uptime)
 		s.due = s.dueAt(m.expiry.uptime).Beyond(m.settings.Retentions.CutSoFar()).Encode()
