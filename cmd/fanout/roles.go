@@ -69,9 +69,9 @@ func queryCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	base.add(cmd)
 	f.add(cmd)
 	cmd.Flag("enable-backfill", "Let clients change sealed history, through /api/v1/backfill.").BoolVar(&f.backfill)
-	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them.").BoolVar(&f.changeSettings)
+	cmd.Flag("enable-settings", "Let clients change the cluster's settings, retention among them, and finish an upgrade.").BoolVar(&f.changeSettings)
 	cmd.Flag("enable-topology", "Let clients hand a new topology to a cluster without credentials. With credentials, its signature is what lets them.").BoolVar(&base.enableTopology)
-	cmd.Flag("admin-listen", "A second HTTP address, on loopback, at which the settings can be changed without --enable-settings.").PlaceHolder("[HOST]:PORT").SetValue(optional(&base.adminListen, loopbackAddress))
+	cmd.Flag("admin-listen", "A second HTTP address, on loopback, at which the settings can be changed, and an upgrade finished, without --enable-settings.").PlaceHolder("[HOST]:PORT").SetValue(optional(&base.adminListen, loopbackAddress))
 	return func(ctx context.Context) error {
 		if err := f.check(); err != nil {
 			return err
@@ -188,7 +188,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		Keeper: n.keeper, EnableTopology: n.enableTopology,
 		SpoolDir: n.data, SpoolDisk: disk, SpoolLimit: int64(f.spoolLimit), Timeout: f.timeout, SlowQuery: f.slow, ClientHeader: f.clientHeader,
 		EnableBackfill: f.backfill, EnableCancel: f.cancel, EnableRulesAPI: f.rulesAPI, EnableAdminAPI: f.adminAPI, EnableSettings: f.changeSettings, Flags: flags,
-		Lookback: f.plan.Lookback, Access: f.access.Access, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
+		Lookback: f.plan.Lookback, Access: f.access.Access, ChecksClients: n.gate.ChecksClients, TurnedAway: n.turnedAway, Now: n.now, Logger: n.log, Registerer: n.registry,
 	})
 	web.Register(mux)
 	return &service{

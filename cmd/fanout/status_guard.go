@@ -2,7 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"net/http"
 	"slices"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -27,15 +30,19 @@ func (g *topologyGuard) add(cmd *kingpin.CmdClause) {
 	cmd.Flag("running-topology", "The file from which the running stores were started, if it exists.").PlaceHolder("FILE").SetValue(optional(&g.running, typed.Path))
 }
 
-// check goes by the running file if the cluster does not answer. It then lets through a change that removes no store, since that may be what mends it.
+// check goes by the running file if the cluster does not tell. It then lets through a change that removes no store, since that may
+// be what mends it. Without that file too, it lets a change through only if it reaches no query node.
 func (g *topologyGuard) check(ctx context.Context, ask func(context.Context) (api.ClusterStatus, error)) error {
-	removed := g.removedStores()
+	removed, unknown := g.removedStores()
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	status, err := ask(ctx)
 	if err != nil {
 		if len(removed) > 0 {
 			return fmt.Errorf("this would stop the stores %v, and the cluster cannot say whether they have shards: %w", removed, err)
+		}
+		if unknown != nil && !isSilence(err) {
+			return fmt.Errorf("cannot tell which stores this would stop (%w), and the cluster runs but does not say: %w", unknown, err)
 		}
 		fmt.Println("Cannot see the cluster's topology:", err)
 		return nil
@@ -51,15 +58,22 @@ func (g *topologyGuard) check(ctx context.Context, ask func(context.Context) (ap
 	return nil
 }
 
-// removedStores returns none if the file is missing or bad, since the change may be what replaces it.
-func (g *topologyGuard) removedStores() []string {
+// isSilence tells a request that reached nobody from one that was refused, as for its password or its certificate.
+// No node speaks TLS yet before the change that turns it on.
+func isSilence(err error) bool {
+	op, isNetwork := errors.AsType[*net.OpError](err)
+	return isNetwork && op.Op == "dial" || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, http.ErrSchemeMismatch)
+}
+
+// removedStores fails if the running file is missing or bad. That alone refuses nothing, since the change may be what replaces it.
+func (g *topologyGuard) removedStores() ([]string, error) {
 	if g.running == "" {
-		return nil
+		return nil, errors.New("there is no --running-topology")
 	}
 	t, err := topology.Load(g.running)
 	if err != nil {
 		fmt.Println("Cannot read --running-topology:", err)
-		return nil
+		return nil, err
 	}
-	return slices.DeleteFunc(t.Stores(), func(name string) bool { return slices.Contains(g.stores, name) })
+	return slices.DeleteFunc(t.Stores(), func(name string) bool { return slices.Contains(g.stores, name) }), nil
 }

@@ -21,7 +21,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/store"
 )
 
-func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
+func upCommand(cmd *kingpin.CmdClause) func(context.Context) error { return upBy(cmd, launch.Up) }
+
+func upBy(cmd *kingpin.CmdClause, start func(context.Context, launch.Config) error) func(context.Context) error {
 	cfg := launch.Config{Init: store.Init}
 	var memory, queryMemory size
 	cmd.Flag("dir", "The cluster's folder. A cluster that is already there starts again, with its data.").Required().SetValue(parsed(&cfg.Dir, typed.Path))
@@ -33,6 +35,7 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	exposed := &relay{cmd: cmd}
 	const evenIfExposed = ", even if --listen is not on loopback. Whoever reaches it can then destroy all data."
 	exposed.Flag("enable-settings", "Let clients change the settings"+evenIfExposed).Bool()
+	exposed.Flag("enable-backfill", "Let clients change sealed history, even if --listen is not on loopback.").Bool()
 	exposed.Flag("enable-topology", "Let clients hand over a topology"+evenIfExposed).Bool()
 
 	var (
@@ -69,12 +72,12 @@ func upCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 		queryMemory = cmp.Or(queryMemory, memory)
 		cfg.Flags = map[topology.Role][]string{
 			topology.Store: slices.Concat([]string{"--memory-limit", memory.String()}, toStores.args(), toAll.args()),
-			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String(), "--enable-backfill"}, toQueries.args(), toAll.args()),
+			topology.Query: slices.Concat([]string{"--memory-limit", queryMemory.String()}, toQueries.args(), toAll.args()),
 		}
-		cfg.LocalFlags, cfg.ExposedFlags = []string{"--enable-settings", "--enable-topology"}, exposed.args()
+		cfg.LocalFlags, cfg.ExposedFlags = []string{"--enable-backfill", "--enable-settings", "--enable-topology"}, exposed.args()
 		cfg.Logger, cfg.MarksDir = common.logger(), common.marksDir
 		cfg.Configure = func(ctx context.Context, query *launch.Node) error { return configure(ctx, query, values, cfg.Logger) }
-		return launch.Up(ctx, cfg)
+		return start(ctx, cfg)
 	}
 }
 

@@ -26,3 +26,15 @@ func onlyOrAtAdminPort(enabled bool, flag string, h http.HandlerFunc) http.Handl
 		}
 	}
 }
+
+// onlyForKnownAdmins serves h to whoever may change the settings, and to the admins of a node that lets no stranger in.
+func (s *server) onlyForKnownAdmins(h http.HandlerFunc) http.HandlerFunc {
+	open := onlyOrAtAdminPort(s.EnableSettings, "--enable-settings or passwords", h)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if s.ChecksClients() {
+			h(w, r)
+		} else {
+			open(w, r)
+		}
+	}
+}

@@ -53,7 +53,9 @@ type Config struct {
 
 	Overrides *overrides.File
 
-	TurnedAway *turnaway.Log
+	// ChecksClients reports whether every request has shown a password, a token or a certificate.
+	ChecksClients func() bool
+	TurnedAway    *turnaway.Log
 
 	Keeper         *spread.Keeper
 	EnableTopology bool // lets clients hand over a topology that nothing has signed
@@ -169,7 +171,7 @@ func (s *server) routes() {
 	s.handle(Anybody, reading, "/api/v1/settings", s.serve(s.showSettings), get)
 	s.handle(Operators, administering, "/api/v1/settings", onlyOrAtAdminPort(s.EnableSettings, "--enable-settings", s.serve(s.changeSettings)), http.MethodPatch)
 	s.handle(Anybody, reading, "/api/v1/upgrade", s.serve(s.showUpgrade), get)
-	s.handle(Operators, administering, "/api/v1/upgrade/finish", takingOnly(withoutBody(s.serve(s.finishUpgrade))), post)
+	s.handle(Operators, administering, "/api/v1/upgrade/finish", s.onlyForKnownAdmins(takingOnly(withoutBody(s.serve(s.finishUpgrade)))), post)
 	s.handle(Operators, administering, "/api/v1/backup", takingOnly(withoutBody(s.serve(s.beginBackup)), "timeout"), post)
 	s.handle(Operators, administering, "/api/v1/backup/snapshot/{call}", s.serve(s.relaySnapshot), post)
 	s.topologyRoutes()

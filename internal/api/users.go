@@ -37,9 +37,10 @@ type UsersFile struct {
 	check func(Users) error
 	log   *slog.Logger
 	known atomic.Pointer[knownUsers]
+	// readAt is when the last reading began, and is set once known has its outcome.
+	readAt atomic.Pointer[time.Time]
 
 	mu      sync.Mutex // held while the file is read
-	readAt  time.Time
 	text    []byte
 	refused bool
 }
@@ -59,7 +60,7 @@ func OpenUsers(path string, check func(Users) error, log *slog.Logger) (*UsersFi
 }
 
 func (f *UsersFile) load() error {
-	f.readAt = monotonic.Now()
+	defer f.readAt.Store(new(monotonic.Now()))
 	text, err := os.ReadFile(f.path)
 	if err != nil || f.text != nil && bytes.Equal(text, f.text) {
 		return err
@@ -77,17 +78,22 @@ func (f *UsersFile) load() error {
 	return nil
 }
 
-// current reads the file if that is due. Other requests do not wait for that.
+// current returns a reading that is less than usersPeriod old. One request renews it after half of that, so on a busy node no other waits.
 func (f *UsersFile) current() *knownUsers {
-	if f.mu.TryLock() {
-		defer f.mu.Unlock()
-		if monotonic.Since(f.readAt) >= usersPeriod {
-			err := f.load()
-			if err != nil && !f.refused {
-				f.log.Error("the file of users is refused, so the last good one stays in force", "file", f.path, "err", err)
-			}
-			f.refused = err != nil
+	now := monotonic.Now()
+	age := func() time.Duration { return now.Sub(*f.readAt.Load()) }
+	if age() >= usersPeriod {
+		f.mu.Lock()
+	} else if age() < usersPeriod/2 || !f.mu.TryLock() {
+		return f.known.Load()
+	}
+	defer f.mu.Unlock()
+	if age() >= usersPeriod/2 {
+		err := f.load()
+		if err != nil && !f.refused {
+			f.log.Error("the file of users is refused, so the last good one stays in force", "file", f.path, "err", err)
 		}
+		f.refused = err != nil
 	}
 	return f.known.Load()
 }

@@ -6,9 +6,12 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
@@ -45,5 +48,32 @@ func TestAFileOfUsersThatIsBadOrCutShortGrantsNoMore(t *testing.T) {
 			write(text)
 			require.Equal(t, "ann", f.UserOf("secret"), text)
 		}
+	})
+}
+
+func TestARevokedTokenDoesNotPassWhileTheFileIsRead(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "users")
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "users: {ann: {token_hashes: [%x]}}", sha256.Sum256([]byte("secret"))), 0o600))
+		var meanwhile func()
+		f, err := OpenUsers(path, func(Users) error {
+			if meanwhile != nil {
+				meanwhile()
+			}
+			return nil
+		}, slog.New(slog.DiscardHandler))
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, []byte("users: {bob: {}}"), 0o600))
+		time.Sleep(usersPeriod)
+
+		var others sync.WaitGroup
+		meanwhile = func() {
+			others.Go(func() { assert.Empty(t, f.UserOf("secret")) })
+			for range 10_000 {
+				runtime.Gosched()
+			}
+		}
+		require.Empty(t, f.UserOf("secret"))
+		others.Wait()
 	})
 }

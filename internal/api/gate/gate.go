@@ -61,6 +61,12 @@ func (g *Gate) Knows(user string) bool {
 	return ok
 }
 
+// ChecksClients reports whether a request needs a password, a token or a certificate to pass.
+func (g *Gate) ChecksClients() bool {
+	config := g.file.current()
+	return len(config.Users) > 0 || g.UserOf != nil || config.TLSConfig.ClientAuth == "RequireAndVerifyClientCert"
+}
+
 // Guard puts the gate round the server's handler. probes answers the health probes that come without a
 // password, since load balancers and kubelets have none. senders is told of those whose password is wrong.
 func (g *Gate) Guard(server *http.Server, probes http.Handler, senders *turnaway.Log) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,6 +46,9 @@ func (t *trial) upgrade(time.Duration) (err error) {
 		return err
 	}
 	r.began = before.ClusterVersion
+	if !slices.Contains(t.queryFlags, "--enable-settings") { // which the finish needs
+		t.queryFlags = append(t.queryFlags, "--enable-settings")
+	}
 	return inOrder(
 		func() error { return r.probe.learn(t.Program) },
 		func() error { return r.roll(t.NextProgram) },
