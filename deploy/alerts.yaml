@@ -195,6 +195,13 @@ groups:
           runbook_url: https://github.com/fanoutdb/fanout/blob/main/docs/monitoring.md#fanouttenantatlimit
           summary: "Requests of tenant {{ $labels.tenant }} are refused by its --{{ $labels.limit }}."
 
+      - alert: FanoutRetentionShortened
+        expr: max by (job) (fanout_retention_shortenings) > 0
+        labels: {severity: warning}
+        annotations:
+          runbook_url: https://github.com/fanoutdb/fanout/blob/main/docs/monitoring.md#fanoutretentionshortened
+          summary: "A retention has been shortened, and the samples that it hides will be deleted within a day. See fanout status."
+
       - alert: FanoutOverridesRefused
         expr: fanout_runtime_config_last_reload_successful == 0
         for: 1m

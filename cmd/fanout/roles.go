@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
@@ -112,7 +113,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 		return nil, err
 	}
 	n.registry.MustRegister(prometheus.CollectorFunc(overridden.Collect))
-	n.rpc.Handle(overrides.MethodRetentions, overridden.ServeRetentions)
+	n.rpc.Handle(overrides.MethodStatement, overridden.ServeStatement)
 	disk := new(response.Disk)
 	reads := query.New(query.Config{
 		Name: n.name, Topology: n.current.Load(), Peers: n.peers, Server: n.rpc, Pool: n.pool, CacheBytes: int64(n.memory) / 4,
@@ -172,11 +173,8 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	chores.Go(func() { writes.Admin().KeepVersion(running, reads.Watcher, n.current.Load) })
 	chores.Go(func() { writes.Admin().KeepCutting(running, reads.Watcher) })
 	chores.Go(func() {
-		overridden.Follow(running, overrides.Cluster{
-			OtherQueryNodes: reads.OtherQueryNodes, CallQueryNode: reads.CallQueryNode,
-			EditSettings: func(ctx context.Context, edit func(settings.Settings) settings.Settings) error {
-				return writes.Admin().DecideSettings(ctx, reads.Watcher, edit)
-			},
+		overridden.Follow(running, reads, func(ctx context.Context, wish settings.Wish) error {
+			return writes.Admin().Grant(ctx, reads.Watcher, wish)
 		})
 	})
 	if tenants != nil {
@@ -193,7 +191,7 @@ func (f *queryFlags) open(n *node, flags map[string]string) (*service, error) {
 	web.Register(mux)
 	return &service{
 		mux:      mux,
-		ready:    reads.Readiness,
+		ready:    func() error { return cmp.Or(reads.Readiness(), overridden.Ready()) },
 		holdSeal: reads.TurnedAway,
 		setTopology: func(t *topology.Topology) error {
 			reads.SetTopology(t)

@@ -133,6 +133,7 @@ func (f *limitFlags) print(s api.Settings, changed bool) error {
 	}
 	maps.DeleteFunc(s.TenantRetentions, func(name, _ string) bool { return f.tenant != "" && name != f.tenant })
 	terminal.PrintLimits(os.Stdout, s)
+	terminal.PrintRetentionNotes(os.Stdout, s)
 	return nil
 }
 

@@ -116,6 +116,10 @@ func New(cfg Config) *http.ServeMux {
 		Name: "fanout_queries_running",
 		Help: "Queries and look-ups that this node is working on.",
 	}, func() float64 { return float64(s.Query.Running.Len()) })
+	metrics.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "fanout_retention_shortenings",
+		Help: "Retentions that have been shortened within a day, and not raised again.",
+	}, func() float64 { return float64(len(s.Admin.Shortenings(s.Query.Watcher))) })
 	cfg.Registerer.MustRegister(prometheus.CollectorFunc(s.collectHealth))
 	s.Query.OnUnclaimedCost(func(d running.Description, cost running.Cost) { s.charge(d, 0, cost) })
 	offer(s, methodCosts, s.costsOf)

@@ -49,6 +49,26 @@ func retentionsFor(asker tenant.Scope, s settings.Settings) (shown Retentions) {
 	return shown
 }
 
+// retentionNotes returns those that concern some tenants, or all for an operator. Only an operator learns of filters and users.
+func (s *server) retentionNotes(asker tenant.Scope) (notes []string) {
+	for _, n := range s.Admin.Shortenings(s.Query.Watcher) {
+		if asker.IsZero() {
+			notes = append(notes, n.String())
+		} else if n.By = "an operator"; n.Selector == "" && (n.Tenant == "" || asker.Includes(n.Tenant)) {
+			notes = append(notes, n.String())
+		}
+	}
+	if asker.IsZero() {
+		const mostPending = 30
+		pending := s.Overrides.PendingRetentions()
+		if len(pending) > mostPending {
+			pending = append(pending[:mostPending:mostPending], fmt.Sprintf("/runtime_config lists %d more.", len(pending)-mostPending))
+		}
+		notes = append(notes, pending...)
+	}
+	return notes
+}
+
 // parseFilters reads the values of the parameter retention.FilterFlag.
 func parseFilters(texts []string) (filters []retention.Filter, _ error) {
 	given := map[string]time.Duration{}

@@ -190,10 +190,10 @@ func (s *server) deleteRuleGroups(c *call) error {
 
 // acceptEdit logs an edit and answers it with 202, unless it has failed.
 func (s *server) acceptEdit(c *call, group string, err error) error {
+	err = s.logOutcome(c.Request, err, "a client has changed a rule group", "method", c.Method, "tenant", c.tenants.String(), "namespace", c.PathValue("namespace"), "group", group)
 	if err != nil {
 		return err
 	}
-	s.logChange(c.Request, "a client has changed a rule group", "method", c.Method, "tenant", c.tenants.String(), "namespace", c.PathValue("namespace"), "group", group)
 	c.body.Status = http.StatusAccepted
 	return c.replyWith(nil)
 }

@@ -46,6 +46,8 @@ type Settings struct {
 	AllTenants map[string]int64            `json:"allTenants,omitempty"`
 	Tenants    map[string]map[string]int64 `json:"tenants,omitempty"`
 	Retentions
+	// RetentionNotes tell of the retentions that have been shortened within a day, and of those that differ from the node's overrides.
+	RetentionNotes []string `json:"retentionNotes,omitempty"`
 	// Behind names the stores with a replica that is not known to go by this version.
 	Behind []string `json:"behind,omitempty"`
 	// UnconfirmedGapSeconds is the longest downtime that any shard leaves out of its samples' age.
@@ -86,7 +88,7 @@ func (s *server) showSettings(c *call) error {
 	if shown.Version == 0 {
 		return failure.New(failure.Unavailable, "%s has not heard the cluster's settings from any store yet", s.Name)
 	}
-	shown.Retentions = retentionsFor(c.tenants, s.Query.Settings())
+	shown.Retentions, shown.RetentionNotes = retentionsFor(c.tenants, s.Query.Settings()), s.retentionNotes(c.tenants)
 	if s.Tenants != nil {
 		shown.addLimits(s.Tenants.Limits(), c.tenants)
 	}
@@ -122,9 +124,11 @@ func (s *Settings) addLimits(table settings.LimitTable, asker tenant.Scope) {
 
 // checkForTenants refuses limits that nothing would apply, and a new heir whose own series would then be out of reach.
 func (s *server) checkForTenants(ctx context.Context, change admin.SettingsChange) error {
-	others := len(change.Retentions.Tenants)
-	if _, named := change.Retentions.Tenants[s.Query.Settings().Heir()]; named { // whose retention a file of overrides may have raised
-		others--
+	others, rules := 0, s.Query.Settings().Rules()
+	for name := range change.Retentions.Tenants {
+		if name != rules.Heir && rules.OfTenant(name, 0) == 0 { // A file of overrides may have given it a retention.
+			others++
+		}
 	}
 	if len(change.Limits.Values)+others > 0 && s.Tenants == nil {
 		return failure.New(failure.BadData, "%s has no tenants to limit: start the query nodes with --tenants", s.Name)
@@ -149,11 +153,14 @@ func (s *server) changeSettings(c *call) error {
 	if err := s.checkForTenants(ctx, change); err != nil {
 		return err
 	}
+	change.User, change.Client = userOf(c.Request), c.RemoteAddr
+	if change.ConcernsFiles() {
+		change.Files = s.Overrides.Survey(ctx, s.Query, change.Tenant)
+	}
 	changed, err := s.Admin.ChangeSettings(ctx, s.Query.Watcher, change)
-	if err != nil {
+	if err = s.logOutcome(c.Request, err, "a client has set the cluster's settings", "given", c.Form.Encode(), "version", changed.Version); err != nil {
 		return err
 	}
-	s.logChange(c.Request, "a client has set the cluster's settings", "given", c.Form.Encode(), "version", changed.Version)
 	return s.showSettings(c)
 }
 

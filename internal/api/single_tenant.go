@@ -123,7 +123,11 @@ func (s *server) claim(candidate string) (string, error) {
 	owner, err, _ := s.claims.flight.Do(candidate, func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), claimTimeout)
 		defer cancel()
-		decided, err := s.Admin.ClaimTenant(ctx, s.Query.Watcher, candidate)
+		var files settings.Files
+		if candidate != "" && candidate != s.Query.Settings().Heir() {
+			files = s.Overrides.Survey(ctx, s.Query, candidate)
+		}
+		decided, err := s.Admin.ClaimTenant(ctx, s.Query.Watcher, candidate, files)
 		if err == nil && decided.Tenant != "" {
 			s.claims.decided.Store(&decided)
 			s.Logger.Info("the cluster belongs to one tenant, and refuses all others", "tenant", decided.Tenant)

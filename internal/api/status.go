@@ -190,6 +190,7 @@ func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 
 func (s *server) clusterStatus(c *call) error {
 	status := s.cluster()
+	status.Settings.RetentionNotes = s.retentionNotes(c.tenants)
 	if !c.tenants.IsZero() { // These may name other tenants.
 		status.AlertProblems, status.Settings.Tenant = nil, ""
 	}

@@ -55,10 +55,10 @@ func (s *server) finishUpgrade(c *call) error {
 	if nodes.Finished() != nil {
 		ctx, cancel := context.WithTimeout(c.Context(), settingsTimeout)
 		defer cancel()
-		if err := s.Admin.RaiseVersion(ctx, s.Query.Watcher, nodes.Target()); err != nil {
+		err := s.Admin.RaiseVersion(ctx, s.Query.Watcher, nodes.Target())
+		if s.logOutcome(c.Request, err, "a client has finished an upgrade", "clusterVersion", nodes.Target()) != nil {
 			return err
 		}
-		s.logChange(c.Request, "a client has finished an upgrade", "clusterVersion", nodes.Target())
 	}
 	for deadline := time.Now().Add(finishTimeout); nodes.Finished() != nil; nodes = s.surveyVersions(c.Context()) {
 		if time.Now().After(deadline) || c.Context().Err() != nil {

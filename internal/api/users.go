@@ -19,6 +19,7 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/monotonic"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/typed"
@@ -174,8 +175,22 @@ func (u Users) inForce() Users {
 	return known
 }
 
+func userOf(r *http.Request) string {
+	user, _, _ := r.BasicAuth()
+	return abridge(user)
+}
+
 // logChange logs what a request has changed, and who has sent it.
 func (s *server) logChange(r *http.Request, message string, args ...any) {
-	user, _, _ := r.BasicAuth()
-	s.Logger.Info(message, append([]any{"user", abridge(user), "client", r.RemoteAddr}, args...)...)
+	s.Logger.Info(message, append([]any{"user", userOf(r), "client", r.RemoteAddr}, args...)...)
+}
+
+// logOutcome is logChange for a change that has ended with err, which it returns. Unless it was refused, one that has failed may hold all the same.
+func (s *server) logOutcome(r *http.Request, err error, message string, args ...any) error {
+	if err == nil {
+		s.logChange(r, message, args...)
+	} else if failure.KindOf(err) != failure.BadData {
+		s.logChange(r, "it may be that "+message, append(args, "err", err)...)
+	}
+	return err
 }

@@ -4,9 +4,12 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
+	"github.com/fanoutdb/fanout/internal/base/failure"
 )
 
 func TestAFileOfUsersThatIsBadOrCutShortGrantsNoMore(t *testing.T) {
@@ -76,4 +80,15 @@ func TestARevokedTokenDoesNotPassWhileTheFileIsRead(t *testing.T) {
 		require.Empty(t, f.UserOf("secret"))
 		others.Wait()
 	})
+}
+
+func TestAChangeThatMayHoldIsLoggedWithItsUser(t *testing.T) {
+	var log strings.Builder
+	s, r := &server{Config: Config{Logger: slog.New(slog.NewTextHandler(&log, nil))}}, httptest.NewRequest(http.MethodPatch, "/", nil)
+	r.SetBasicAuth("ann", "")
+	for kind, isLogged := range map[failure.Kind]bool{failure.BadData: false, failure.Unavailable: true} {
+		log.Reset()
+		require.Error(t, s.logOutcome(r, failure.New(kind, "no"), "a client has changed it"))
+		require.Equal(t, isLogged, strings.Contains(log.String(), "user=ann"))
+	}
 }

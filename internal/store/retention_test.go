@@ -1,6 +1,8 @@
 package store_test
 
 import (
+	"context"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -8,6 +10,9 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
+	"github.com/fanoutdb/fanout/internal/ingest/admin"
+	"github.com/fanoutdb/fanout/internal/store/storetest"
 )
 
 func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
@@ -25,6 +30,58 @@ func TestRestoringTheDecidingShardShortensNoRetention(t *testing.T) {
 		c.requireRetention(raised.Retention)
 		require.Equal(t, raised.Tenant, c.feed.Settings().Tenant)
 	})
+}
+
+// The restored shard's version passes that of the others before they can tell it of theirs.
+func TestChangesAfterARestoreTakeNoRetentionFromAShardThatHasYetToAsk(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := &watched{loaded: &loaded{Cluster: storetest.StartStores(t, 6), t: t}, memory: filepath.Join(t.TempDir(), feed.MemoryFile)}
+		c.restartFeed()
+		c.settle()
+		bases, fill := c.Stores[0].BackUp(t)
+		others, _ := c.Stores[3].BackUp(t)
+		early := c.restorer(append(bases, others[3:]...), fill)
+		require.NoError(t, c.retain(3*month))
+		c.feed.Close() // whose polls would make the other shards ask
+		for _, s := range c.Stores[:3] {
+			s.Stop()
+		}
+		for i := range 3 {
+			c.Restart(t, i, early(i))
+		}
+		s := settings.Defaults()
+		s.Version = 1
+		for s = c.propose(s); s.Version < 5; s = c.propose(s) {
+			s.Version, s.MaxSeries = s.Version+1, s.MaxSeries+1
+		}
+		require.Equal(t, month, s.Retention)
+		c.restartFeed()
+		c.settle()
+		c.requireRetention(3 * month)
+		require.NoError(t, c.retain(month))
+		c.requireRetention(month)
+	})
+}
+
+// Before version 5, only the node that has made the change knows of it.
+func TestAShorteningIsLoggedAndShownThoughItsCallerLeaves(t *testing.T) {
+	for name, start := range map[string]func(*testing.T) *watched{"newest": startWatched, "oldest": startAtOldest} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c, log := start(t), new(lockedLog)
+				client := c.adminLoggingTo(log)
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second) // before all have adopted it
+				defer cancel()
+				_, _ = client.ChangeSettings(ctx, c.feed, admin.SettingsChange{Values: settings.Values{"retention": int64(3 * time.Hour)}, User: "ann", Client: "there"})
+				c.settle()
+				require.Contains(t, log.String(), `of="the cluster" from=30d to=3h by="the user ann" client=there`)
+				require.Len(t, client.Shortenings(c.feed), 1)
+				require.Equal(t, name == "newest", len(c.adminLoggingTo(log).Shortenings(c.feed)) == 1)
+				require.NoError(t, c.retain(month))
+				require.Empty(t, client.Shortenings(c.feed))
+			})
+		})
+	}
 }
 
 func TestTheAgeOfABackupOfTheLastReleaseEndsNoDayOfGrace(t *testing.T) {

@@ -224,7 +224,7 @@ func (n *Node) handleDecided(ctx context.Context, request []byte) ([]byte, error
 func (n *Node) decidedFor(ctx context.Context, own settings.Settings) (settings.Settings, error) {
 	return n.decide(ctx, func(s settings.Settings) settings.Settings {
 		if s.WentBackFrom(own) {
-			n.config.Logger.Warn("shard 0 has gone back to earlier settings than another shard has: the longer retention and late window hold; check the others with `fanout settings`",
+			n.config.Logger.Warn("shard 0 has gone back to earlier settings than another shard has: those that protect samples hold; check the others with `fanout settings`",
 				"earlier", s.Values().Text(), "later", own.Values().Text())
 			return s.Succeeding(own)
 		}
@@ -307,6 +307,9 @@ func (n *Node) decide(ctx context.Context, change func(settings.Settings) settin
 		return s, err
 	}
 	next.Version = max(next.Version, s.Version+1)
+	if history := r.Status().History; r.HasGoneBack() && history != s.Fork.History && next.ClusterVersion >= version.V5 {
+		next.Fork = settings.Fork{History: history, After: s.Version}
+	}
 	return r.ProposeSettings(ctx, next)
 }
 

@@ -111,3 +111,30 @@ func TestOverridesWithoutTenantsHoldThroughSplitsAndYieldToSettings(t *testing.T
 	require.Regexp(t, `retention of anonymous +5w`, changeSettings(t, c.Client, "--tenant", "anonymous", "--retention", "35d"))
 	require.Empty(t, c.Query("old", now.Add(-40*24*time.Hour)).Vector())
 }
+
+func TestNamingTheTenantKeepsItsOverridesAndAShorteningIsShown(t *testing.T) {
+	t.Parallel()
+	const entry = "{compactor_blocks_retention_period: 400d}"
+	path := file(t, "overrides: {anonymous: %s}", entry)
+	c, long := harness.Up(t, "--stores", "3", "--single-tenant=team-a", "--runtime-config.file", path), time.Now().AddDate(0, -6, 0)
+	harness.Eventually(t, func() error { return c.Backfill(harness.Sample(long, 1, "old")).Err() })
+	failsWith(t, "first give team-a the keys of anonymous", fanout("settings", "--url", c.URL, "--single-tenant", "team-a")...)
+	sender := of(c.Via("query-1"), "team-a")
+	refused := sender.Write(harness.Sample(time.Now(), 1, "new"))
+	require.Equal(t, http.StatusServiceUnavailable, refused.Code, refused.Body)
+
+	require.NoError(t, os.WriteFile(path, []byte("overrides: {anonymous: "+entry+", team-a: "+entry+"}"), 0o600))
+	harness.Eventually(t, func() error { return sender.Write(harness.Sample(time.Now(), 1, "new")).Err() })
+	require.NoError(t, os.WriteFile(path, []byte("overrides: {}"), 0o600))
+	changeSettings(t, c.Client, "--retention", "30d") // which has the nodes read their files
+	require.Len(t, sender.Query("old", long).Vector(), 1)
+	status := func() string {
+		return harness.MustRun(t, fanout("status", "--url", c.Via("query-1").URL, "--wait", "1m")...)
+	}
+	require.Contains(t, status(), "The retention of team-a has left this node's overrides, so it stays at 400d")
+
+	changeSettings(t, c.Client, "--tenant", "team-a", "--retention", "default")
+	require.Empty(t, sender.Query("old", long).Vector())
+	require.Contains(t, status(), "The retention of tenant team-a was cut from 400d to 30d")
+	require.Contains(t, c.Via("query-1").Get("/metrics").Body, "fanout_retention_shortenings 1")
+}

@@ -208,7 +208,7 @@ func TestRacingOperatorsBothGetTheirWay(t *testing.T) {
 	require.Contains(t, out, "--enable-settings")
 	require.Subset(t, settingsOf(c.Client).Values, want)
 	failsWith(t, "--enable-settings or passwords", fanout("upgrade", "--url", c.URL, "--finish")...)
-	harness.Eventually(t, func() error { return harness.NewClient(t, "http://"+admin).Post("/api/v1/upgrade/finish").Err() }) // once it has reached every node
+	failsWith(t, "these nodes do not answer", fanout("upgrade", "--url", "http://"+admin, "--finish")...)
 	harness.MustRun(t, fanout("settings", "--url", "http://"+admin, "--retention", "3d")...)
 	require.Equal(t, "3d", settingsOf(c.Client).Values["retention"])
 	failsWith(t, "not on loopback", fanout("query", "--admin-listen", "0.0.0.0:9091")...)

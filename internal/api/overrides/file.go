@@ -29,6 +29,8 @@ const (
 	Period = 10 * time.Second
 	// settleTime is how long a changed file must stay the same, since an editor may have written only its beginning.
 	settleTime = 250 * time.Millisecond
+	// checkPeriod is how often a node that has just started looks whether it has heard the settings.
+	checkPeriod = 20 * time.Millisecond
 	// longestFile has room for some 20,000 tenants.
 	longestFile = 8 << 20
 )
@@ -48,9 +50,22 @@ type File struct {
 	config Config
 	state  atomic.Pointer[state]
 
-	mu        sync.Mutex // held while the file is read
+	turn      chan struct{} // holds a token while the file is read, and guards the rest
 	listeners []func(*Overrides)
+	last      reading
+	unsaved   []byte // a good text that has yet to be written to CopyPath
+	saved     []byte
 }
+
+// A reading is a text, and what Parse has made of it.
+type reading struct {
+	text   []byte
+	parsed *Overrides
+	err    error
+}
+
+// errUnchecked is the problem of a file that has retentions, while the node does not know the late window.
+var errUnchecked = errors.New("its overrides cannot be checked until a store has told the cluster's settings")
 
 type state struct {
 	*Overrides
@@ -61,16 +76,21 @@ type state struct {
 
 // Open reads the file for the first time. It fails if that is bad, unless the node has had a good one before.
 func Open(c Config) (*File, error) {
-	f := &File{config: c}
+	f := &File{config: c, turn: make(chan struct{}, 1)}
 	f.state.Store(&state{Overrides: new(Overrides)})
 	if c.Path == "" {
 		return f, nil
 	}
-	hasCopy := f.load(ReadFile(c.CopyPath)) == nil
+	if saved, err := ReadFile(c.CopyPath); err == nil {
+		if f.saved = saved; errors.Is(f.load(saved, nil), errEmpty) { // An earlier release may have taken an empty file.
+			_ = f.load([]byte(noOverrides), nil)
+		}
+	}
 	problem := f.load(ReadFile(c.Path))
-	if problem != nil && !hasCopy {
+	if f.state.Load().hash == "" {
 		return nil, fmt.Errorf("--%s %s: %w", Flag, c.Path, problem)
 	}
+	f.save()
 	f.note(problem)
 	return f, nil
 }
@@ -92,20 +112,28 @@ func ReadFile(path string) ([]byte, error) {
 	return text, err
 }
 
-// load puts a text in force, unless it could not be read or is bad.
+// load puts a text in force, unless it could not be read or is bad. One that cannot be checked yet is taken only for want of any other.
 func (f *File) load(text []byte, err error) error {
-	old := f.state.Load()
-	if err != nil || old.hash != "" && bytes.Equal(text, old.text) {
+	if err != nil {
 		return err
 	}
-	o, err := Parse(text)
-	if err == nil && o.Tenants == nil && len(old.Tenants) > 0 { // which could shorten retentions on every node at once
-		err = errors.New("it is empty, as a failed export leaves it: to remove all overrides, write `overrides: {}`")
+	if f.last.text == nil || !bytes.Equal(text, f.last.text) {
+		f.last.text = text
+		f.last.parsed, f.last.err = Parse(text)
 	}
-	if err == nil {
-		err = o.Check(f.config.HasTenants, f.config.Settings().LateWindow)
+	o, old, known := f.last.parsed, f.state.Load(), f.config.Settings()
+	if err = f.last.err; err == nil {
+		err = o.Check(f.config.HasTenants, known.LateWindow)
 	}
 	if err != nil {
+		return err
+	}
+	if known.Version == 0 && len(o.retentions()) > 0 {
+		err = errUnchecked
+	} else {
+		f.unsaved = text
+	}
+	if old.hash != "" && (err != nil || bytes.Equal(text, old.text)) {
 		return err
 	}
 	o.prepareRelabelling(old.Overrides, f.config.Bytes)
@@ -115,48 +143,85 @@ func (f *File) load(text []byte, err error) error {
 		listener(o)
 	}
 	f.config.Logger.Info("the overrides are in force", "file", f.config.Path, "tenants", len(o.Tenants), "hash", next.hash)
-	if err := renameio.WriteFile(f.config.CopyPath, text, 0o640); err != nil {
-		f.config.Logger.Warn("cannot keep a copy of the overrides", "err", err)
+	return err
+}
+
+// save brings the copy up to date. If that fails, the next reading tries again.
+func (f *File) save() {
+	if f.unsaved != nil && !bytes.Equal(f.unsaved, f.saved) {
+		if err := renameio.WriteFile(f.config.CopyPath, f.unsaved, 0o640); err != nil {
+			f.config.Logger.Warn("cannot keep a copy of the overrides, and will try again", "err", err)
+			return
+		}
+		f.saved = f.unsaved
 	}
-	return nil
+	f.unsaved = nil
 }
 
 // note records what has come of reading the file, and logs each problem once.
 func (f *File) note(problem error) {
 	next := *f.state.Load()
-	if problem != nil && (next.problem == nil || next.problem.Error() != problem.Error()) {
+	wasKnown := next.problem != nil && problem != nil && next.problem.Error() == problem.Error()
+	if next.problem = problem; next.isRefused() && !wasKnown {
 		f.config.Logger.Error("the file of overrides is refused, so the last good one stays in force", "file", f.config.Path, "err", problem)
 	}
-	next.problem = problem
 	f.state.Store(&next)
 }
 
-// Reload reads the file again.
-func (f *File) Reload(ctx context.Context) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	text, err := ReadFile(f.config.Path)
-	if err == nil && !bytes.Equal(text, f.state.Load().text) {
-		sleep.For(ctx, settleTime)
-		if again, _ := ReadFile(f.config.Path); !bytes.Equal(again, text) || ctx.Err() != nil {
-			return
-		}
+func (s *state) isRefused() bool { return s.problem != nil && !errors.Is(s.problem, errUnchecked) }
+
+// Ready fails while the node may be going by its copy only because it could not check the file yet.
+func (f *File) Ready() error {
+	if s := f.state.Load(); !s.isRefused() {
+		return s.problem
 	}
-	f.note(f.load(text, err))
+	return nil
 }
 
-// Follow reads the file every Period, and hands its retentions to the cluster, until ctx ends.
-func (f *File) Follow(ctx context.Context, cluster Cluster) {
+// reload reads the file again. It returns the overrides in force, and whether those are what the file says now.
+func (f *File) reload(ctx context.Context) (_ *Overrides, isCurrent bool) {
+	if f.config.Path == "" {
+		return f.state.Load().Overrides, false
+	}
+	select {
+	case f.turn <- struct{}{}:
+		defer func() { <-f.turn }()
+	case <-ctx.Done():
+		return f.state.Load().Overrides, false
+	}
+	defer f.save()
+	text, err := ReadFile(f.config.Path)
+	if err == nil && !bytes.Equal(text, f.last.text) {
+		sleep.For(ctx, settleTime)
+		if again, _ := ReadFile(f.config.Path); !bytes.Equal(again, text) || ctx.Err() != nil {
+			return f.state.Load().Overrides, false
+		}
+	}
+	err = f.load(text, err)
+	f.note(err)
+	return f.state.Load().Overrides, err == nil
+}
+
+// Follow reads the file every Period, and hands its retentions to the cluster by decide, until ctx ends.
+func (f *File) Follow(ctx context.Context, nodes QueryNodes, decide func(context.Context, settings.Wish) error) {
 	if f.config.Path == "" {
 		return
 	}
 	var sharing sync.WaitGroup
 	defer sharing.Wait()
-	sharing.Go(func() { f.keepRetentions(ctx, cluster) })
+	sharing.Go(func() {
+		for f.config.Settings().Version == 0 {
+			if !sleep.For(ctx, checkPeriod) {
+				return
+			}
+		}
+		f.reload(ctx)
+		f.keepRetentions(ctx, nodes, decide)
+	})
 	for tick := time.Tick(Period); ; {
 		select {
 		case <-tick:
-			f.Reload(ctx)
+			f.reload(ctx)
 		case <-ctx.Done():
 			return
 		}
@@ -165,8 +230,8 @@ func (f *File) Follow(ctx context.Context, cluster Cluster) {
 
 // OnChange calls a function with the overrides in force, now and whenever they change.
 func (f *File) OnChange(listener func(*Overrides)) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.turn <- struct{}{}
+	defer func() { <-f.turn }()
 	f.listeners = append(f.listeners, listener)
 	listener(f.state.Load().Overrides)
 }
@@ -178,11 +243,11 @@ func (f *File) Text() []byte {
 	switch {
 	case f.config.Path == "":
 		notes = fmt.Appendf(notes, "# This node has no --%s.\n", Flag)
-	case s.problem != nil:
+	case s.isRefused():
 		notes = fmt.Appendf(notes, "# The file is refused, and this is the last good one: %q\n", s.problem)
 	}
-	for _, name := range f.pendingRetentions() {
-		notes = fmt.Appendf(notes, "# %s\n", f.whyPending(name))
+	for _, why := range f.PendingRetentions() {
+		notes = fmt.Appendf(notes, "# %s\n", why)
 	}
 	return append(notes, s.Text()...)
 }
@@ -225,20 +290,21 @@ func (f *File) Budgets(tenants tenant.Scope, flags budget.Limits) budget.Limits 
 
 var (
 	goodDesc    = prometheus.NewDesc("fanout_runtime_config_last_reload_successful", "Whether the file of overrides was good when it was last read.", nil, nil)
-	hashDesc    = prometheus.NewDesc("fanout_runtime_config_hash", "Has a hash of the overrides in force, which should be the same on every query node.", []string{"hash"}, nil)
+	hashDesc    = prometheus.NewDesc("fanout_runtime_config_hash", "Has a hash of the overrides in force, or 'none' without a file. It should be the same on every query node.", []string{"hash"}, nil)
 	pendingDesc = prometheus.NewDesc("fanout_runtime_config_pending_retentions", "Tenants whose retention is not yet what this node's file says.", nil, nil)
 )
 
 // Collect is that of a prometheus.Collector.
 func (f *File) Collect(metrics chan<- prometheus.Metric) {
 	if f.config.Path == "" {
+		metrics <- prometheus.MustNewConstMetric(hashDesc, prometheus.GaugeValue, 1, "none")
 		return
 	}
 	s, good := f.state.Load(), 0.0
-	if s.problem == nil {
+	if !s.isRefused() {
 		good = 1
 	}
 	metrics <- prometheus.MustNewConstMetric(goodDesc, prometheus.GaugeValue, good)
 	metrics <- prometheus.MustNewConstMetric(hashDesc, prometheus.GaugeValue, 1, s.hash)
-	metrics <- prometheus.MustNewConstMetric(pendingDesc, prometheus.GaugeValue, float64(len(f.pendingRetentions())))
+	metrics <- prometheus.MustNewConstMetric(pendingDesc, prometheus.GaugeValue, float64(len(f.PendingRetentions())))
 }

@@ -95,7 +95,12 @@ func (d duration) MarshalYAML() (any, error) { return model.Duration(d).String()
 // unknownKey matches the library's error, which names a type of Go.
 var unknownKey = regexp.MustCompile(`field (.*) not found in type \S+`)
 
-// Parse reads a file. One with nothing in it overrides nothing.
+// noOverrides is how a file says that there are none.
+const noOverrides = "overrides: {}"
+
+var errEmpty = errors.New("it is empty, as a failed export leaves it: to have no overrides, write `" + noOverrides + "`")
+
+// Parse reads a file.
 func Parse(text []byte) (*Overrides, error) {
 	o, decoder := new(Overrides), yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
@@ -110,6 +115,9 @@ func Parse(text []byte) (*Overrides, error) {
 	}
 	if typed.HasLaterDocuments(text) {
 		return nil, errors.New("it has more than one document: put all tenants under one overrides")
+	}
+	if o.Tenants == nil {
+		return nil, errEmpty
 	}
 	if err := o.emptyBareKeys(text); err != nil {
 		return nil, err

@@ -116,7 +116,7 @@ func parseSelector(text string) ([]*labels.Matcher, error) {
 	return matchers, err
 }
 
-// A Change sets some retentions. A duration of 0 removes one.
+// A Change sets some retentions. A duration of 0 removes one, and for a tenant also the one that has come from a file.
 type Change struct {
 	Tenants map[string]time.Duration
 	Filters []Filter
@@ -131,7 +131,11 @@ func (p Policy) With(c Change) Policy {
 	maps.Copy(tenants, p.Tenants)
 	maps.Copy(tenants, c.Tenants)
 	maps.DeleteFunc(tenants, func(_ string, keep time.Duration) bool { return keep == 0 })
-	p.Tenants, p.Filters = tenants, slices.Clone(p.Filters)
+	p.Tenants, p.FromFile, p.Filters = tenants, maps.Clone(p.FromFile), slices.Clone(p.Filters)
+	maps.DeleteFunc(p.FromFile, func(name string, _ time.Duration) bool {
+		keep, named := c.Tenants[name]
+		return named && keep == 0
+	})
 	for _, f := range c.Filters {
 		p.Filters = slices.DeleteFunc(p.Filters, func(old Filter) bool { return old.Selector == f.Selector })
 		if f.Keep > 0 {
@@ -219,10 +223,14 @@ func Longer(a Policy, aCluster time.Duration, b Policy, bCluster time.Duration) 
 
 // atMost bounds the retention of the series that a selector matches, and none of the policy's other filters.
 func (p Policy) atMost(selector string, cluster time.Duration) time.Duration {
-	if i := slices.IndexFunc(p.Filters, func(f Filter) bool { return f.Selector == selector }); i >= 0 {
+	if i := p.indexOf(selector); i >= 0 {
 		return p.Filters[i].Keep
 	}
 	return p.longestOfTenants(cluster)
+}
+
+func (p Policy) indexOf(selector string) int {
+	return slices.IndexFunc(p.Filters, func(f Filter) bool { return f.Selector == selector })
 }
 
 // Horizon returns the time before which each series has expired at some time, rounded down to a step. That is None for the

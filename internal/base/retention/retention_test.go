@@ -2,6 +2,7 @@ package retention
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -140,6 +141,43 @@ func TestDemandsShowTheSameOutsideTheirDifferences(t *testing.T) {
 			for s := range allSeries {
 				require.Equal(t, at < floors[0](s), at < floors[1](s), "seed %d, %v at %d", seed, s, at/hour)
 			}
+		}
+	}
+}
+
+func TestEveryShorteningIsListed(t *testing.T) {
+	for seed := range uint64(3000) {
+		rng := rand.New(rand.NewPCG(seed, 2))
+		keep := func() time.Duration { return time.Duration(rng.IntN(5)) * time.Hour } // or none
+		change := func(r Rules) Rules {
+			switch selectors := []string{`{a="1"}`, `{b="1"}`, `{__tenant_id__="x"}`, `{__tenant_id__="heir",a="1"}`, `{__tenant_id__=~"next|y",b="1"}`, `{__tenant_id__!="heir"}`}; rng.IntN(5) {
+			case 0:
+				r.Cluster = time.Hour + keep()
+			case 1:
+				r.Policy = r.With(Change{Tenants: map[string]time.Duration{[]string{r.Heir, "x"}[rng.IntN(2)]: keep()}})
+			case 2:
+				r = r.Renamed([]string{"heir", "next"}[rng.IntN(2)])
+			default:
+				r.Policy = r.With(Change{Filters: []Filter{{selectors[rng.IntN(len(selectors))], keep()}}})
+			}
+			return r
+		}
+		keptBy := func(r Rules) func(series) int64 {
+			floorOf := classifier(t, r.Horizon(0, time.Hour, r.Cluster, r.Heir))
+			return func(s series) int64 { return -max(floorOf(s), -max(r.Longest(), r.Cluster).Milliseconds()) }
+		}
+		before := Rules{Cluster: 2 * time.Hour, Heir: "heir"}
+		for range rng.IntN(8) {
+			before = change(before)
+		}
+		after := change(before)
+		listed, was, is := before.ShortenedIn(after), keptBy(before), keptBy(after)
+		require.Empty(t, before.ShortenedIn(before), "seed %d", seed)
+		for s := range allSeries {
+			covers := func(one Shortening) bool {
+				return one.From.Milliseconds() >= was(s) && one.To.Milliseconds() <= is(s) && (one.HoldsIn(after) || after.Heir != before.Heir)
+			}
+			require.True(t, is(s) >= was(s) || slices.ContainsFunc(listed, covers), "seed %d: %v from %v to %v, but %v", seed, s, before, after, listed)
 		}
 	}
 }

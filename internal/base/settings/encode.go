@@ -38,6 +38,9 @@ func (s Settings) Proto() *settingspb.Settings {
 		RetentionPolicy:      []byte(s.Retentions.policy),
 		LongestInPolicyNanos: int64(s.Retentions.longest),
 		Cuts:                 []byte(s.Retentions.Cuts),
+		Notices:              []byte(s.notices),
+		ForkHistory:          s.Fork.History,
+		ForkAfter:            s.Fork.After,
 		CutsAfter:            s.Retentions.cutsAfter,
 	}
 }
@@ -68,6 +71,8 @@ func FromProto(p *settingspb.Settings) (Settings, error) {
 		Floors:             floorsOf(p.GetFloors()),
 		HasTenants:         p.GetHasTenants(),
 		TenantLimits:       EncodedLimits(p.GetTenantLimits()),
+		notices:            encodedNotices(p.GetNotices()),
+		Fork:               Fork{p.GetForkHistory(), p.GetForkAfter()},
 		Retentions: Retentions{
 			policy: retention.EncodedPolicy(p.GetRetentionPolicy()), longest: time.Duration(p.GetLongestInPolicyNanos()),
 			Cuts: retention.EncodedHorizons(p.GetCuts()), cutsAfter: p.GetCutsAfter(),

@@ -9,7 +9,7 @@ import (
 )
 
 func TestEveryFieldIsEncoded(t *testing.T) {
-	s := Settings{Version: 3, ConfirmedThrough: 4, ClusterVersion: 5, PartialBefore: 6, HasRows: true, BornWithRows: true}
+	s := Settings{Version: 3, Fork: Fork{7, 2}, ConfirmedThrough: 4, ClusterVersion: 5, PartialBefore: 6, HasRows: true, BornWithRows: true}
 	for i, f := range Fields {
 		*f.in(&s) = f.Default + int64(i) + 1
 		if f.choices != nil {

@@ -170,13 +170,13 @@ const briefMark = "\x00"
 // Brief returns s with a hash in place of the tenants' limits and retentions, for a node that is likely to have those already.
 func (s Settings) Brief() Settings {
 	s.Floors = Floors{}
-	if (s.TenantLimits != "" || s.Retentions != Retentions{}) && !s.IsBrief() {
+	if (s.TenantLimits != "" || s.Retentions != Retentions{} || s.notices != "") && !s.IsBrief() {
 		var digest xxhash.Digest
 		digest.Reset()
-		for _, text := range [...]string{string(s.TenantLimits), string(s.Retentions.policy), string(s.Retentions.Cuts)} {
+		for _, text := range [...]string{string(s.TenantLimits), string(s.Retentions.policy), string(s.Retentions.Cuts), string(s.notices)} {
 			_, _ = digest.WriteString(text) // which never fails
 		}
-		s.TenantLimits, s.Retentions = EncodedLimits(fmt.Sprintf("%s%x", briefMark, digest.Sum64())), Retentions{}
+		s.TenantLimits, s.Retentions, s.notices = EncodedLimits(fmt.Sprintf("%s%x", briefMark, digest.Sum64())), Retentions{}, ""
 	}
 	return s
 }

@@ -66,13 +66,6 @@ func (s Settings) Horizon(now int64, step time.Duration) retention.Horizon {
 	return s.Retentions.Policy().Horizon(now, step, s.Retention, s.Heir())
 }
 
-// succeedingRetentions is the part of Succeeding that keeps each series as long as either does, and knows of all that either has deleted.
-func (s Settings) succeedingRetentions(other Settings) Retentions {
-	own, others := s.Retentions, other.Retentions
-	longer := retention.Longer(own.Policy(), s.Retention, others.Policy(), other.Retention)
-	return own.WithPolicy(longer).WithCuts(others.CutSoFar(), others.cutsAfter)
-}
-
 func (r Retentions) validate(lateWindow time.Duration) error {
 	if r == (Retentions{}) {
 		return nil

@@ -56,9 +56,13 @@ const (
 type Settings struct {
 	// Version is 0 for settings that the deciding shard has not committed.
 	Version uint64
+	// Fork is zero until they change after a restore or a recovery. It needs cluster version 5.
+	Fork Fork
 
 	Retention, LateWindow time.Duration
 	Retentions            Retentions // of tenants and selectors
+	// notices tell of the retentions that have lately been shortened. They need cluster version 5.
+	notices encodedNotices
 	// LocalRetention is the age from which a day is kept only in the bucket; 0 for none. It needs cluster version 4.
 	LocalRetention time.Duration
 
@@ -295,25 +299,6 @@ func (s Settings) With(values Values) Settings {
 	return s
 }
 
-// WentBackFrom reports whether other, which some shard has, cannot have come before the deciding shard's s.
-func (s Settings) WentBackFrom(other Settings) bool {
-	return s.Brief() != other.Brief() && s.Version <= other.Version || other.Version > 0 && other.ClusterVersion > s.ClusterVersion ||
-		len(other.Retentions.CutsBeyond(s.Retentions)) > 0
-}
-
-// Succeeding returns s in a version that follows other, which a shard has from before the deciding shard was restored or
-// recovered. That shard has lost nothing, so its samples must not expire, be sealed or change their owner because of that.
-// Nor can it go back to an earlier cluster version.
-func (s Settings) Succeeding(other Settings) Settings {
-	s.Version, s.ClusterVersion = max(s.Version, other.Version)+1, max(s.ClusterVersion, other.ClusterVersion)
-	s.LateWindow = max(s.LateWindow, other.LateWindow)
-	s.Retentions = s.succeedingRetentions(other)
-	s.Retention = max(s.Retention, other.Retention)
-	s.Tenant, s.HasTenants = cmp.Or(other.Tenant, s.Tenant), s.HasTenants || other.HasTenants
-	s.HasRows, s.HAHistory = s.HasRows || other.HasRows, max(s.HAHistory, other.HAHistory)
-	return s
-}
-
 // Values returns the value of every field.
 func (s Settings) Values() Values {
 	values := Values{}
@@ -340,6 +325,9 @@ func (s Settings) Validate() error {
 	}
 	if s.Retention < s.LateWindow {
 		return fmt.Errorf("--retention is %s, but must be at least --late-window, %s", model.Duration(s.Retention), model.Duration(s.LateWindow))
+	}
+	if _, err := s.notices.decode(); err != nil {
+		return err
 	}
 	return s.Retentions.validate(s.LateWindow)
 }

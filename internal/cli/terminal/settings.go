@@ -52,3 +52,10 @@ func printDecisions(w io.Writer, s api.Settings) {
 			model.Duration(time.Duration(s.UnconfirmedGapSeconds)*time.Second), api.ConfirmGap)
 	}
 }
+
+// PrintRetentionNotes writes which retentions have just been shortened, and which differ from the overrides.
+func PrintRetentionNotes(w io.Writer, s api.Settings) {
+	for _, note := range s.RetentionNotes {
+		fmt.Fprintln(w, oneLine(note))
+	}
+}

@@ -41,6 +41,7 @@ func printStatus(w io.Writer, c api.ClusterStatus, most int) (healthy bool) {
 	fmt.Fprintln(table)
 	printSome(table, most, func(w io.Writer) { printProblems(w, c.Stores) })
 	printAlertProblems(table, c.AlertProblems)
+	PrintRetentionNotes(table, c.Settings)
 	printDecisions(table, c.Settings)
 	report := func(shards []int, what string) {
 		if len(shards) > 0 {

@@ -1,14 +1,16 @@
 // Package admin changes a cluster other than by writing samples: its settings, its version and its
 // stored rule groups, and it deletes series.
 //
-// Every change is decided in a shard's log. A Client remembers nothing, so any query node may make any
+// Every change is decided in a shard's log. A Client remembers no progress, so any query node may make any
 // change, and one that has failed halfway is finished by asking for it again.
 package admin
 
 import (
 	"log/slog"
+	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha/client"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
@@ -22,6 +24,9 @@ type Client struct {
 	leaders  *leader.Client
 	setAside *client.Client // reaches the samples of HA senders that cluster version 3 has yet to store
 	logger   *slog.Logger
+
+	mu      sync.Mutex
+	notices []settings.Notice // see announce
 }
 
 // New returns a client that reaches the shards through leaders.

@@ -42,13 +42,13 @@ func (c *Client) cutDue(ctx context.Context, w *feed.Watcher) error {
 	if err != nil {
 		return err
 	}
-	_, changed, err := c.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	decided, changed, err := c.decideSettings(ctx, w, settings.Wish{}, func(s settings.Settings) settings.Settings {
 		if s.Version == heard.Version { // Or else a retention may have been raised meanwhile.
 			s.Retentions = s.Retentions.WithCuts(horizons, due.DeletedBefore)
 		}
 		return s
 	})
-	if changed {
+	if changed && decided.Retentions.Cuts != heard.Retentions.Cuts {
 		c.logger.Info("the shards now delete what the retentions of tenants and selectors have hidden for a day")
 	}
 	return err

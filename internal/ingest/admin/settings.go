@@ -27,6 +27,14 @@ type SettingsChange struct {
 	StoreRules    bool
 	Limits        settings.LimitsChange
 	Retentions    retention.Change
+
+	User, Client string         // who asks, and from where
+	Files        settings.Files // as of now, if ConcernsFiles
+}
+
+// ConcernsFiles reports whether the outcome depends on the query nodes' overrides.
+func (c SettingsChange) ConcernsFiles() bool {
+	return c.Values[settings.RetentionName] > 0 || c.Tenant != "" || len(c.Retentions.Tenants) > 0
 }
 
 // ChangeSettings changes some of the cluster's settings. It returns once every replica that is
@@ -61,7 +69,8 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		}
 	}
 	uneven := w.View().Uneven
-	return c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	wish := settings.Wish{User: change.User, Client: change.Client, Cluster: time.Duration(change.Values[settings.RetentionName]), Change: change.Retentions, Files: change.Files}
+	return c.editSettings(ctx, w, wish, func(s settings.Settings) settings.Settings {
 		s.ConfirmedThrough = cmp.Or(confirmed, s.ConfirmedThrough)
 		switch {
 		case change.AcceptPartial == nil:
@@ -72,7 +81,6 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 		}
 		s.Tenant = cmp.Or(change.Tenant, s.Tenant)
 		s.TenantLimits = s.TenantLimits.With(change.Limits)
-		s.Retentions = s.Retentions.WithPolicy(s.Retentions.Policy().With(change.Retentions))
 		s.StoresRules = s.StoresRules || change.StoreRules
 		return s.With(change.Values)
 	})
@@ -80,7 +88,7 @@ func (c *Client) ChangeSettings(ctx context.Context, w *feed.Watcher, change Set
 
 // RaiseVersion is ChangeSettings for the cluster version. The caller has made sure that every node can run v.
 func (c *Client) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cluster) error {
-	_, err := c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	_, err := c.editSettings(ctx, w, settings.Wish{}, func(s settings.Settings) settings.Settings {
 		if s.ClusterVersion < version.V5 && v >= version.V5 {
 			s.PartialBefore = max(s.PartialBefore, w.GuessedBefore())
 		}
@@ -92,7 +100,7 @@ func (c *Client) RaiseVersion(ctx context.Context, w *feed.Watcher, v version.Cl
 
 // RaiseExemplarMemory is ChangeSettings for that setting, and never lowers it. The cluster must have reached version 4.
 func (c *Client) RaiseExemplarMemory(ctx context.Context, w *feed.Watcher, bytes int64) error {
-	_, err := c.editSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	_, err := c.editSettings(ctx, w, settings.Wish{}, func(s settings.Settings) settings.Settings {
 		s.ExemplarMemory = max(s.ExemplarMemory, bytes)
 		return s
 	})
@@ -118,8 +126,8 @@ func (c *Client) KeepVersion(ctx context.Context, w *feed.Watcher, current func(
 const versionPeriod, versionTimeout = 2 * time.Second, 30 * time.Second
 
 // editSettings is decideSettings, and then waits for the shards to adopt the result.
-func (c *Client) editSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
-	decided, changed, err := c.decideSettings(ctx, w, edit)
+func (c *Client) editSettings(ctx context.Context, w *feed.Watcher, wish settings.Wish, edit func(settings.Settings) settings.Settings) (settings.Settings, error) {
+	decided, changed, err := c.decideSettings(ctx, w, wish, edit)
 	if err != nil {
 		return decided, err
 	}
@@ -127,33 +135,34 @@ func (c *Client) editSettings(ctx context.Context, w *feed.Watcher, edit func(se
 }
 
 // ClaimTenant makes a tenant the cluster's, unless the cluster has one. It returns the settings that then hold.
-func (c *Client) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string) (settings.Settings, error) {
-	decided, _, err := c.decideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+func (c *Client) ClaimTenant(ctx context.Context, w *feed.Watcher, tenant string, files settings.Files) (settings.Settings, error) {
+	decided, _, err := c.decideSettings(ctx, w, settings.Wish{Files: files}, func(s settings.Settings) settings.Settings {
 		s.Tenant = cmp.Or(s.Tenant, tenant)
 		return s
 	})
 	return decided, err
 }
 
-// DecideSettings has the deciding shard commit an edit, and does not wait for the other shards.
-func (c *Client) DecideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) error {
-	_, _, err := c.decideSettings(ctx, w, edit)
+// Grant has the deciding shard commit what follows from a wish, and does not wait for the other shards.
+func (c *Client) Grant(ctx context.Context, w *feed.Watcher, wish settings.Wish) error {
+	_, _, err := c.decideSettings(ctx, w, wish, func(s settings.Settings) settings.Settings { return s })
 	return err
 }
 
 // RecordTenants sets HasTenants.
 func (c *Client) RecordTenants(ctx context.Context, w *feed.Watcher) error {
-	return c.DecideSettings(ctx, w, func(s settings.Settings) settings.Settings {
+	_, _, err := c.decideSettings(ctx, w, settings.Wish{}, func(s settings.Settings) settings.Settings {
 		s.HasTenants = true
 		return s
 	})
+	return err
 }
 
-// decideSettings has the deciding shard commit an edit of the settings.
+// decideSettings has the deciding shard commit an edit of the settings, and the retentions of a wish. Nothing else proposes any.
 //
 // A change is a compare-and-swap on the version. If another change gets in first, the edit
 // is made again on top of it, so neither is lost.
-func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, edit func(settings.Settings) settings.Settings) (_ settings.Settings, changed bool, _ error) {
+func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, wish settings.Wish, edit func(settings.Settings) settings.Settings) (_ settings.Settings, changed bool, _ error) {
 	if w.Settings().Version == 0 {
 		return settings.Settings{}, false, failure.New(failure.Unavailable, "no store has told this node the cluster's settings yet: try again")
 	}
@@ -164,13 +173,18 @@ func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, edit func(
 	if err != nil {
 		return current, false, err
 	}
-	for {
-		next := edit(current)
-		invalid := next.Validate()
-		if invalid != nil {
-			next = current
-		} else if next != current {
+	_, now := w.Clocks()
+	for announced := map[settings.Notice]bool{}; ; {
+		next, shortened, invalid := current.Decide(edit(current), wish, now)
+		if next != current {
 			next.Version++
+			changed = true
+		}
+		for _, n := range shortened { // first, since this node may never learn the outcome
+			if !announced[n] {
+				announced[n] = true
+				c.announce(n, wish.Client, next, now)
+			}
 		}
 		// Even settings that seem to be current already are proposed, since only the deciding shard's
 		// log can confirm that.
@@ -183,7 +197,7 @@ func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, edit func(
 		case invalid != nil:
 			return decided, false, failure.New(failure.BadData, "%w", invalid)
 		default:
-			return decided, decided != current, nil
+			return decided, changed, nil
 		}
 	}
 }

@@ -11,9 +11,7 @@ import (
 )
 
 const (
-	// deletionDelayMillis is how long expired samples stay on disk, so that an
-	// operator can bring them back by raising retention.
-	deletionDelayMillis = int64(24 * time.Hour / time.Millisecond)
+	deletionDelayMillis = int64(settings.Grace / time.Millisecond)
 	// longestTrustedGapMillis is the longest time between two entries that
 	// counts without an operator's word.
 	longestTrustedGapMillis = int64(24 * time.Hour / time.Millisecond)

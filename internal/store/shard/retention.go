@@ -71,6 +71,9 @@ func (m *Machine) followFloors(offered settings.Settings) settings.Floors {
 	return floors
 }
 
+// HasGoneBack reports whether the shard has ever been restored or recovered.
+func (r *Replica) HasGoneBack() bool { return r.machine.shown.Load().recovery != 0 }
+
 // AwaitsFloor reports whether the shard has samples that only lack the deciding shard's word to be deleted.
 // A restored one may have, and must hear of that before retention is raised.
 func (r *Replica) AwaitsFloor() bool { return r.machine.shownPolicy.Load().awaitsFloor }

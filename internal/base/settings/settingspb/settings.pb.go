@@ -50,6 +50,9 @@ type Settings struct {
 	CutsAfter            int64                  `protobuf:"varint,43,opt,name=cuts_after,json=cutsAfter,proto3" json:"cuts_after,omitempty"`                                      // likewise
 	HaHistory            int64                  `protobuf:"varint,60,opt,name=ha_history,json=haHistory,proto3" json:"ha_history,omitempty"`                                      // likewise
 	LocalRetentionNanos  int64                  `protobuf:"varint,70,opt,name=local_retention_nanos,json=localRetentionNanos,proto3" json:"local_retention_nanos,omitempty"`      // likewise
+	Notices              []byte                 `protobuf:"bytes,200,opt,name=notices,proto3" json:"notices,omitempty"`                                                           // from cluster version 5 on: a Notices
+	ForkHistory          uint64                 `protobuf:"varint,201,opt,name=fork_history,json=forkHistory,proto3" json:"fork_history,omitempty"`                               // likewise
+	ForkAfter            uint64                 `protobuf:"varint,202,opt,name=fork_after,json=forkAfter,proto3" json:"fork_after,omitempty"`                                     // likewise
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -266,6 +269,163 @@ func (x *Settings) GetLocalRetentionNanos() int64 {
 	return 0
 }
 
+func (x *Settings) GetNotices() []byte {
+	if x != nil {
+		return x.Notices
+	}
+	return nil
+}
+
+func (x *Settings) GetForkHistory() uint64 {
+	if x != nil {
+		return x.ForkHistory
+	}
+	return 0
+}
+
+func (x *Settings) GetForkAfter() uint64 {
+	if x != nil {
+		return x.ForkAfter
+	}
+	return 0
+}
+
+type Notices struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	List          []*Notice              `protobuf:"bytes,1,rep,name=list,proto3" json:"list,omitempty"` // the oldest first
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notices) Reset() {
+	*x = Notices{}
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notices) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notices) ProtoMessage() {}
+
+func (x *Notices) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notices.ProtoReflect.Descriptor instead.
+func (*Notices) Descriptor() ([]byte, []int) {
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Notices) GetList() []*Notice {
+	if x != nil {
+		return x.List
+	}
+	return nil
+}
+
+type Notice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tenant        []byte                 `protobuf:"bytes,1,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Selector      []byte                 `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
+	IsNew         bool                   `protobuf:"varint,3,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	FromNanos     int64                  `protobuf:"varint,4,opt,name=from_nanos,json=fromNanos,proto3" json:"from_nanos,omitempty"`
+	ToNanos       int64                  `protobuf:"varint,5,opt,name=to_nanos,json=toNanos,proto3" json:"to_nanos,omitempty"`
+	By            []byte                 `protobuf:"bytes,6,opt,name=by,proto3" json:"by,omitempty"`
+	At            int64                  `protobuf:"varint,7,opt,name=at,proto3" json:"at,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Notice) Reset() {
+	*x = Notice{}
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Notice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Notice) ProtoMessage() {}
+
+func (x *Notice) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Notice.ProtoReflect.Descriptor instead.
+func (*Notice) Descriptor() ([]byte, []int) {
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Notice) GetTenant() []byte {
+	if x != nil {
+		return x.Tenant
+	}
+	return nil
+}
+
+func (x *Notice) GetSelector() []byte {
+	if x != nil {
+		return x.Selector
+	}
+	return nil
+}
+
+func (x *Notice) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
+func (x *Notice) GetFromNanos() int64 {
+	if x != nil {
+		return x.FromNanos
+	}
+	return 0
+}
+
+func (x *Notice) GetToNanos() int64 {
+	if x != nil {
+		return x.ToNanos
+	}
+	return 0
+}
+
+func (x *Notice) GetBy() []byte {
+	if x != nil {
+		return x.By
+	}
+	return nil
+}
+
+func (x *Notice) GetAt() int64 {
+	if x != nil {
+		return x.At
+	}
+	return 0
+}
+
 type Floor struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -276,7 +436,7 @@ type Floor struct {
 
 func (x *Floor) Reset() {
 	*x = Floor{}
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +448,7 @@ func (x *Floor) String() string {
 func (*Floor) ProtoMessage() {}
 
 func (x *Floor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[1]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +461,7 @@ func (x *Floor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Floor.ProtoReflect.Descriptor instead.
 func (*Floor) Descriptor() ([]byte, []int) {
-	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Floor) GetVersion() uint64 {
@@ -327,7 +487,7 @@ type LimitTable struct {
 
 func (x *LimitTable) Reset() {
 	*x = LimitTable{}
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +499,7 @@ func (x *LimitTable) String() string {
 func (*LimitTable) ProtoMessage() {}
 
 func (x *LimitTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[2]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +512,7 @@ func (x *LimitTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LimitTable.ProtoReflect.Descriptor instead.
 func (*LimitTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LimitTable) GetTenants() []*TenantLimits {
@@ -372,7 +532,7 @@ type TenantLimits struct {
 
 func (x *TenantLimits) Reset() {
 	*x = TenantLimits{}
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +544,7 @@ func (x *TenantLimits) String() string {
 func (*TenantLimits) ProtoMessage() {}
 
 func (x *TenantLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[3]
+	mi := &file_internal_base_settings_settingspb_settings_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +557,7 @@ func (x *TenantLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TenantLimits.ProtoReflect.Descriptor instead.
 func (*TenantLimits) Descriptor() ([]byte, []int) {
-	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_settings_settingspb_settings_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TenantLimits) GetName() string {
@@ -418,7 +578,7 @@ var File_internal_base_settings_settingspb_settings_proto protoreflect.FileDescr
 
 const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"\n" +
-	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xec\a\n" +
+	"0internal/base/settings/settingspb/settings.proto\x12\x0ffanout.settings\"\xcb\b\n" +
 	"\bSettings\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12+\n" +
 	"\x11confirmed_through\x18\x02 \x01(\x03R\x10confirmedThrough\x12'\n" +
@@ -451,7 +611,22 @@ const file_internal_base_settings_settingspb_settings_proto_rawDesc = "" +
 	"cuts_after\x18+ \x01(\x03R\tcutsAfter\x12\x1d\n" +
 	"\n" +
 	"ha_history\x18< \x01(\x03R\thaHistory\x122\n" +
-	"\x15local_retention_nanos\x18F \x01(\x03R\x13localRetentionNanos\"9\n" +
+	"\x15local_retention_nanos\x18F \x01(\x03R\x13localRetentionNanos\x12\x19\n" +
+	"\anotices\x18\xc8\x01 \x01(\fR\anotices\x12\"\n" +
+	"\ffork_history\x18\xc9\x01 \x01(\x04R\vforkHistory\x12\x1e\n" +
+	"\n" +
+	"fork_after\x18\xca\x01 \x01(\x04R\tforkAfter\"6\n" +
+	"\aNotices\x12+\n" +
+	"\x04list\x18\x01 \x03(\v2\x17.fanout.settings.NoticeR\x04list\"\xad\x01\n" +
+	"\x06Notice\x12\x16\n" +
+	"\x06tenant\x18\x01 \x01(\fR\x06tenant\x12\x1a\n" +
+	"\bselector\x18\x02 \x01(\fR\bselector\x12\x15\n" +
+	"\x06is_new\x18\x03 \x01(\bR\x05isNew\x12\x1d\n" +
+	"\n" +
+	"from_nanos\x18\x04 \x01(\x03R\tfromNanos\x12\x19\n" +
+	"\bto_nanos\x18\x05 \x01(\x03R\atoNanos\x12\x0e\n" +
+	"\x02by\x18\x06 \x01(\fR\x02by\x12\x0e\n" +
+	"\x02at\x18\a \x01(\x03R\x02at\"9\n" +
 	"\x05Floor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x03R\x06before\"E\n" +
@@ -474,21 +649,24 @@ func file_internal_base_settings_settingspb_settings_proto_rawDescGZIP() []byte 
 	return file_internal_base_settings_settingspb_settings_proto_rawDescData
 }
 
-var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_base_settings_settingspb_settings_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_base_settings_settingspb_settings_proto_goTypes = []any{
 	(*Settings)(nil),     // 0: fanout.settings.Settings
-	(*Floor)(nil),        // 1: fanout.settings.Floor
-	(*LimitTable)(nil),   // 2: fanout.settings.LimitTable
-	(*TenantLimits)(nil), // 3: fanout.settings.TenantLimits
+	(*Notices)(nil),      // 1: fanout.settings.Notices
+	(*Notice)(nil),       // 2: fanout.settings.Notice
+	(*Floor)(nil),        // 3: fanout.settings.Floor
+	(*LimitTable)(nil),   // 4: fanout.settings.LimitTable
+	(*TenantLimits)(nil), // 5: fanout.settings.TenantLimits
 }
 var file_internal_base_settings_settingspb_settings_proto_depIdxs = []int32{
-	1, // 0: fanout.settings.Settings.floors:type_name -> fanout.settings.Floor
-	3, // 1: fanout.settings.LimitTable.tenants:type_name -> fanout.settings.TenantLimits
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: fanout.settings.Settings.floors:type_name -> fanout.settings.Floor
+	2, // 1: fanout.settings.Notices.list:type_name -> fanout.settings.Notice
+	5, // 2: fanout.settings.LimitTable.tenants:type_name -> fanout.settings.TenantLimits
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_settings_settingspb_settings_proto_init() }
@@ -502,7 +680,7 @@ func file_internal_base_settings_settingspb_settings_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_settings_settingspb_settings_proto_rawDesc), len(file_internal_base_settings_settingspb_settings_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
