@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/exporter"
 	"github.com/fanoutdb/fanout/internal/cli/importer"
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 	"github.com/fanoutdb/fanout/internal/storage/place"
 )
 
@@ -40,19 +42,31 @@ func exportCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	})
 	return withTenant(cmd, func(ctx context.Context, c *client.Client) (err error) {
 		job.From = c
-		if job.Source, err = importer.Target(ctx, c); err != nil {
+		names, err := importer.Targets(ctx, c)
+		if err != nil {
 			return err
 		}
+		job.Source, job.FormerSources = names[0], names[1:]
 		if job.To, err = place.Open(ctx, to); err != nil {
 			return err
 		}
 		tally, err := job.Run(ctx)
 		if ctx.Err() != nil {
 			return errors.New("interrupted; the same command goes on from here")
+		} else if errors.Is(err, remoteread.ErrHidden) {
+			return fmt.Errorf("%w; or leave out that time with --start", err)
 		} else if err != nil {
 			return err
 		}
+		if names, err = importer.Targets(ctx, c); err != nil {
+			return err
+		} else if !slices.Contains(names, job.Source) {
+			return errors.New("a shard was restored or recovered during the export, so its days may be of two histories: export into an empty folder")
+		}
 		fmt.Printf("The export is finished; this run wrote %s samples in %s.\n", humanize.Comma(tally.Samples), english.Plural(int(tally.Blocks), "block", ""))
+		if tally.Carried > 0 {
+			fmt.Printf("%s of them are from an earlier run's blocks, since the cluster no longer has them.\n", humanize.Comma(tally.Carried))
+		}
 		if tally.Kept > 0 {
 			fmt.Printf("An earlier run had finished %s.\n", english.Plural(tally.Kept, "day", ""))
 		}

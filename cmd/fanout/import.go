@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +47,7 @@ func importCommand(cmd *kingpin.CmdClause) func(context.Context) error {
 	cmd.Flag("replica-label", "A label that tells HA replicas apart, beside the usual ones. It is dropped, and one replica's samples are kept at a time.").
 		PlaceHolder("NAME,...").SetValue(list(&f.ReplicaLabels, typed.List(typed.LabelName)))
 	cmd.Flag("tenant-label", "Put the name of each block's tenant, which is that of its folder, in this label.").PlaceHolder("NAME").SetValue(optional(&f.TenantLabel, typed.LabelName))
+	cmd.Flag("rename-tenant", "Say that the source's tenant of this name is meant to go into --tenant, which has another.").PlaceHolder("NAME").StringVar(&f.RenamedTenant)
 	cmd.Flag("overlap", "What to do where the cluster has a series from another sender: refuse, fill only its holes, or merge both senders' samples.").
 		Default(string(importer.Refuse)).EnumVar((*string)(&f.Overlap), string(importer.Refuse), string(importer.Fill), string(importer.Merge))
 	cmd.Flag("skip-refused", "Go on when samples are refused, for being outside retention, in conflict, or invalid.").BoolVar(&f.SkipRefused)
@@ -111,10 +113,10 @@ func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {
 	} else if err != nil {
 		return err
 	}
-	switch now, err := importer.Target(ctx, c); {
+	switch now, err := importer.Targets(ctx, c); {
 	case err != nil:
 		return err
-	case now != f.Target:
+	case !slices.Contains(now, f.Target):
 		return errors.New("a shard was restored or recovered during the import, and may lack its samples: run the same command again")
 	case tally.Skipped > 0:
 		fmt.Printf("This run sent %s samples, of which %s were refused and are not stored.\n", humanize.Comma(tally.Sent), humanize.Comma(tally.Skipped))
@@ -122,6 +124,12 @@ func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {
 		fmt.Printf("This run sent %s samples.\n", humanize.Comma(tally.Sent))
 	default:
 		fmt.Printf("The import is finished; this run sent %s samples.\n", humanize.Comma(tally.Sent))
+	}
+	if tally.Expired > 0 {
+		fmt.Printf("%s of them passed the cluster's retention during the import, and are not stored.\n", humanize.Comma(tally.Expired))
+	}
+	if tally.Relabelled > 0 {
+		fmt.Printf("%s samples were not needed, since the cluster has their series at that time under the labels that the tenant's relabelling gives.\n", humanize.Comma(tally.Relabelled))
 	}
 	if tally.Duplicates > 0 {
 		fmt.Printf("%s samples were not needed, since the cluster or another HA replica covers their time.\n", humanize.Comma(tally.Duplicates))

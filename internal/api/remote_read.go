@@ -26,6 +26,9 @@ import (
 // maxRead bounds a remote read request after decompression, in bytes. It has room for the matchers of any query.
 const maxRead = plan.LongestText + 1<<10
 
+// HiddenHeader has the warning that a query of the same time would get: that hours which only some shards have are left out.
+const HiddenHeader = "Fanout-Hidden"
+
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
 	request, err := c.decodeRead()
@@ -52,6 +55,9 @@ func (s *server) remoteRead(c *call) error {
 			}
 			if i == 0 { // The seal does not move back, so this one holds for all.
 				c.setSealed(read.SealedThrough())
+			}
+			if warnings := read.View.Warnings(l.MinT); len(warnings) > 0 {
+				c.header.Set(HiddenHeader, warnings[0])
 			}
 			if q.Hints.GetFunc() == "series" { // Prometheus too sends only labels then.
 				results[i], err = s.readLabels(ctx, l, read, c.account)

@@ -91,6 +91,11 @@ func TestHoursThatOnlyARestoredShardHasAreHiddenUntilAccepted(t *testing.T) {
 		}
 	}
 	requireSeries(0)
+	for _, command := range [][]string{{"export", "--to", t.TempDir()}, {"import", "--from", c.URL, "--state", filepath.Join(t.TempDir(), "state")}} {
+		output, err := harness.Run(t, fanout(append(command, "--url", c.URL)...)...)
+		require.Error(t, err, output)
+		require.Contains(t, output, warning)
+	}
 	require.NotContains(t, c.Query("present", time.Now().Add(25*time.Hour)).OK().Body, warning)
 	changeSettings(t, c.Client, "--accept-partial-history")
 	onTheShard := 0

@@ -82,6 +82,15 @@ func (b *Block) Open(ctx context.Context, scratch string) (o Open, err error) {
 	return o, nil
 }
 
+// OpenIn opens the block that has some id in a folder of blocks.
+func OpenIn(ctx context.Context, folder place.Place, id, scratch string) (Open, error) {
+	b := &Block{in: folder, prefix: id + "/"}
+	if err := b.read(ctx, folder); err != nil {
+		return Open{}, err
+	}
+	return b.Open(ctx, scratch)
+}
+
 func (b *Block) download(ctx context.Context, dir string) error {
 	files, ctx := errgroup.WithContext(ctx)
 	files.SetLimit(parallel)

@@ -26,6 +26,9 @@ const (
 	parallel = 16
 )
 
+// TenantLabel is the external label in which Cortex, and Mimir at first, named a block's tenant.
+const TenantLabel = "__org_id__"
+
 // A Survey collects the blocks of some places.
 type Survey struct {
 	Scratch string // a folder for the copy of a WAL, which must outlast the blocks
@@ -195,5 +198,5 @@ func (b *Block) read(ctx context.Context, folder place.Place) error {
 
 func (b *Block) foundIn(folder place.Place) {
 	b.Folder = folder.String()
-	b.Tenant = cmp.Or(b.Thanos.Labels["__org_id__"], path.Base(b.Folder))
+	b.Tenant = cmp.Or(b.Thanos.Labels[TenantLabel], path.Base(b.Folder))
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"net/http"
 	"net/url"
 	"sort"
@@ -25,6 +26,8 @@ const (
 	day = int64(24 * time.Hour / time.Millisecond)
 	// ahead is how far beyond the clock a cluster may have samples.
 	ahead = 10 * time.Minute
+	// longestRetention is more than any cluster has.
+	longestRetention = time.Duration(math.MaxInt64)
 	// patience is how long a failing request is made again.
 	patience = 5 * time.Minute
 )
@@ -33,8 +36,10 @@ const (
 type Job struct {
 	From *client.Client
 	// Source tells the cluster, its history and the tenant from others, whose blocks in To are left alone.
-	Source string
-	To     place.Place
+	// FormerSources are what it may have been before some splits.
+	Source        string
+	FormerSources []string
+	To            place.Place
 	// Match selects the series that any of its selectors does, or all if it has none.
 	Match []remoteread.Selector
 	// Start and End are in milliseconds, and End is left out.
@@ -55,6 +60,8 @@ type Job struct {
 // A Tally says what a run did.
 type Tally struct {
 	Blocks, Samples int64
+	// Carried counts those of the samples that came from an earlier run's blocks, since the cluster no longer has them.
+	Carried int64
 	// Kept counts the days that an earlier run had finished.
 	Kept int
 	// OpenFrom, unless it is zero, is the time from which samples could still arrive.
@@ -64,22 +71,34 @@ type Tally struct {
 // A span runs from Start until before End.
 type span struct{ Start, End int64 }
 
+// dayOf returns the number of a time's day, which is negative before 1970.
+func dayOf(t int64) int64 { return (t - (t%day+day)%day) / day }
+
 // Run writes every day that no earlier run of the same job has finished.
 func (j *Job) Run(ctx context.Context) (t Tally, err error) {
 	if len(j.Match) == 0 {
 		j.Match = []remoteread.Selector{nil}
 	}
-	record, err := openRecord(ctx, j.To, fmt.Sprint(j.Source, j.Match))
-	if err != nil {
-		return t, err
+	var names []string
+	for _, source := range append([]string{j.Source}, j.FormerSources...) {
+		names = append(names, fmt.Sprint(source, j.Match))
 	}
-	whole, err := j.trim(ctx, span{max(j.Start, 0), min(j.End, time.Now().Add(ahead).UnixMilli())})
+	record, err := openRecord(ctx, j.To, names)
 	if err != nil {
 		return t, err
 	}
 	server := remoteread.New(*j.From)
-	server.MaxBytes = j.ReadBytes
-	for start := whole.Start - whole.Start%day; start < whole.End; start += day {
+	server.MaxBytes, server.RefuseHidden = j.ReadBytes, true
+	now := time.Now()
+	whole := span{max(j.Start, now.Add(-longestRetention).UnixMilli()), min(j.End, now.Add(ahead).UnixMilli())}
+	// Hidden days look empty, and so would be trimmed.
+	if err := client.Retry(ctx, j.Logger, patience, func() error { return server.CheckShown(ctx, whole.Start) }, remoteread.ErrHidden); err != nil {
+		return t, err
+	}
+	if whole, err = j.trim(ctx, whole); err != nil {
+		return t, err
+	}
+	for start := dayOf(whole.Start) * day; start < whole.End; start += day {
 		wanted := span{max(start, j.Start), min(start+day, j.End)}
 		share := float64(min(start+day, whole.End)-max(start, whole.Start)) / float64(whole.End-whole.Start)
 		before := float64(max(start, whole.Start)-whole.Start) / float64(whole.End-whole.Start)
@@ -109,8 +128,17 @@ func (j *Job) copyDay(ctx context.Context, from *remoteread.Server, record *reco
 	}}
 	defer out.discard()
 	r := reader{Job: j, from: from, out: out, progress: progress}
+	if len(attempt.day.Blocks) > 0 {
+		r.firsts = firsts{}
+	}
 	if err := r.readAll(ctx, s); err != nil {
 		return err
+	}
+	for _, id := range attempt.day.Blocks {
+		carried, err := r.carryOver(ctx, id)
+		if t.Carried += carried; err != nil {
+			return fmt.Errorf("read the earlier block %s: %w", id, err)
+		}
 	}
 	if err := out.flush(ctx); err != nil {
 		return err
@@ -139,8 +167,8 @@ func (j *Job) trim(ctx context.Context, s span) (_ span, err error) {
 	strong := *j.From
 	strong.Header = http.Header{"X-Read-Consistency": {"strong"}}
 	maps.Copy(strong.Header, j.From.Header)
-	first := s.Start / day
-	empty := sort.Search(int(max(0, s.End/day-first)), func(i int) bool {
+	first := dayOf(s.Start)
+	empty := sort.Search(int(max(0, dayOf(s.End)-first)), func(i int) bool {
 		var names []string
 		params := url.Values{"start": {model.Time(s.Start).String()}, "end": {model.Time((first + int64(i) + 1) * day).String()}, "limit": {"1"}}
 		if err == nil {

@@ -21,9 +21,10 @@ type reader struct {
 	from     *remoteread.Server
 	progress func(share float64)
 
-	mu   sync.Mutex
-	out  *blockWriter
-	done float64
+	mu     sync.Mutex
+	out    *blockWriter
+	firsts firsts // nil unless the day has earlier blocks
+	done   float64
 }
 
 // A part is some of the series of one of the job's selectors, for some time.
@@ -53,7 +54,7 @@ func (r *reader) read(ctx context.Context, group *errgroup.Group, p part) error 
 		err := client.Retry(ctx, r.Logger, patience, func() (err error) {
 			series, err = r.from.Read(ctx, selector, p.Start, p.End)
 			return err
-		}, remoteread.ErrTooLarge)
+		}, remoteread.ErrTooLarge, remoteread.ErrHidden)
 		if err == nil {
 			return r.keep(ctx, p, series)
 		} else if !errors.Is(err, remoteread.ErrTooLarge) {
@@ -97,6 +98,7 @@ func (r *reader) keep(ctx context.Context, p part, all []storage.Series) error {
 		if !ok {
 			return r.From.Misdirected(errors.New("its reply to a remote read has no chunks"))
 		}
+		r.firsts.note(name, chunked.Chunks[0].MinTimeMs)
 		if err := r.out.add(ctx, name, chunked.Chunks); err != nil {
 			return err
 		}

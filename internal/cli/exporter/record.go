@@ -33,23 +33,33 @@ type dayRecord struct {
 	Spare []string `json:",omitempty"`
 }
 
-// openRecord also finds out whether the place can be written.
-func openRecord(ctx context.Context, to place.Place, job string) (*record, error) {
-	r := &record{to: to, key: fmt.Sprintf("fanout-export-%.8x.json", sha256.Sum256([]byte(job))), Days: map[int64]*dayRecord{}}
-	names, err := to.Children(ctx, "")
+func keyOf(job string) string {
+	return fmt.Sprintf("fanout-export-%.8x.json", sha256.Sum256([]byte(job)))
+}
+
+// openRecord takes the names of a job, the present one first. It also finds out whether the place can be written.
+func openRecord(ctx context.Context, to place.Place, names []string) (*record, error) {
+	r := &record{to: to, key: keyOf(names[0]), Days: map[int64]*dayRecord{}}
+	files, err := to.Children(ctx, "")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if slices.Contains(names, r.key) {
-		var text bytes.Buffer
-		if err = to.Get(ctx, r.key, &text); err == nil {
-			err = json.Unmarshal(text.Bytes(), r)
-		}
-		if err != nil {
-			return nil, fmt.Errorf("read the progress in %s of %s: %w", r.key, to, err)
-		}
+	i := slices.IndexFunc(names, func(name string) bool { return slices.Contains(files, keyOf(name)) })
+	if i < 0 {
+		return r, r.save(ctx)
 	}
-	return r, r.save(ctx)
+	var text bytes.Buffer
+	found := keyOf(names[i])
+	if err = to.Get(ctx, found, &text); err == nil {
+		err = json.Unmarshal(text.Bytes(), r)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the progress in %s of %s: %w", found, to, err)
+	}
+	if err := r.save(ctx); err != nil || found == r.key {
+		return r, err
+	}
+	return r, to.Remove(ctx, found)
 }
 
 func (r *record) save(ctx context.Context) error {
@@ -62,7 +72,7 @@ func (r *record) save(ctx context.Context) error {
 
 // plan says whether some time of one day is done. If not, it adds the time of the blocks that will be replaced.
 func (r *record) plan(wanted span) (_ span, done bool) {
-	d := r.Days[wanted.Start/day]
+	d := r.Days[dayOf(wanted.Start)]
 	if d == nil || d.Covers == (span{}) {
 		return wanted, false
 	}
@@ -79,10 +89,10 @@ type attempt struct {
 }
 
 func (r *record) begin(s span) *attempt {
-	if r.Days[s.Start/day] == nil {
-		r.Days[s.Start/day] = new(dayRecord)
+	if r.Days[dayOf(s.Start)] == nil {
+		r.Days[dayOf(s.Start)] = new(dayRecord)
 	}
-	return &attempt{record: r, day: r.Days[s.Start/day], covers: s}
+	return &attempt{record: r, day: r.Days[dayOf(s.Start)], covers: s}
 }
 
 // add copies a block. Its meta.json goes last, since readers skip a folder without one.

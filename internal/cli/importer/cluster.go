@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -28,10 +29,16 @@ type Cluster struct {
 	// Removals changes whenever the cluster may have given up samples: with a deletion of series, or a change of its settings.
 	Removals  string
 	Retention time.Duration // the longest that the series may have; 0 if it is not known
+	// RetentionsDiffer says that some series may have a shorter one.
+	RetentionsDiffer bool
 	// SendersLag is how late the samples of an HA sender may still come: the late window, or 0 if no such sender writes.
 	SendersLag time.Duration
 	// LiveTenant is the one tenant that senders have named, if any has.
 	LiveTenant string
+	// Tenant is the one that gets the series, in a cluster with tenants.
+	Tenant string
+	// Relabelling is what the cluster does to the series of that tenant's live senders, or nil.
+	Relabelling *Relabelling
 	// HAGroups has, for each replica label that the cluster drops from live series, the labels of which they must also have one.
 	HAGroups map[string][]string
 }
@@ -46,10 +53,11 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if err != nil {
 		return cluster, err
 	}
-	if cluster.Target, err = targetOf(status, c); err != nil {
+	targets, err := targetsOf(status, c)
+	if err != nil {
 		return cluster, err
 	}
-	cluster.Removals = removalsOf(status)
+	cluster.Target, cluster.Removals = targets[0], removalsOf(status)
 	if _, err := c.Get(ctx, "status/flags", nil, &flags); err != nil {
 		return cluster, err
 	}
@@ -64,7 +72,13 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if _, err := c.Get(ctx, "settings", nil, &settings); err != nil {
 		return cluster, err
 	}
-	cluster.LiveTenant = settings.Tenant
+	cluster.LiveTenant, cluster.RetentionsDiffer = settings.Tenant, settings.LongestRetention != ""
+	if settings.AllTenants == nil && len(settings.Tenants) == 1 { // It has answered as to that tenant, whoever has named it.
+		cluster.Tenant = slices.Collect(maps.Keys(settings.Tenants))[0]
+	}
+	if cluster.Relabelling, err = readRelabelling(ctx, c, cmp.Or(cluster.Tenant, cluster.LiveTenant, tenant.Anonymous)); err != nil {
+		return cluster, fmt.Errorf("read the tenant's relabelling: %w", err)
+	}
 	if cluster.Retention, err = typed.Duration(cmp.Or(settings.LongestRetention, settings.Values["retention"]), 0); err != nil {
 		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
 	}
@@ -88,13 +102,14 @@ func (c Cluster) horizon(now time.Time) int64 {
 	return now.Add(-c.Retention).UnixMilli()
 }
 
-// Target names a cluster and the history of each shard. A `restore` or a `recover` changes it, and so voids all progress.
-func Target(ctx context.Context, c *client.Client) (string, error) {
+// Targets name a cluster and the history of each shard. A `restore` or a `recover` changes that, and so voids all progress.
+// The first name is the present one. A split only adds shards, so those from before any splits are among the rest.
+func Targets(ctx context.Context, c *client.Client) ([]string, error) {
 	var status api.ClusterStatus
 	if _, err := c.Get(ctx, "status/cluster", nil, &status); err != nil {
-		return "", err
+		return nil, err
 	}
-	return targetOf(status, c)
+	return targetsOf(status, c)
 }
 
 func removalsOf(status api.ClusterStatus) string {
@@ -107,7 +122,7 @@ func removalsOf(status api.ClusterStatus) string {
 	return digest(deletions, status.Settings.Version)
 }
 
-func targetOf(status api.ClusterStatus, c *client.Client) (string, error) {
+func targetsOf(status api.ClusterStatus, c *client.Client) (names []string, _ error) {
 	histories := make([]string, max(status.Shards, 0))
 	for _, store := range status.Stores {
 		for _, r := range store.Replicas {
@@ -117,10 +132,13 @@ func targetOf(status api.ClusterStatus, c *client.Client) (string, error) {
 		}
 	}
 	if shard := slices.Index(histories, ""); shard >= 0 {
-		return "", fmt.Errorf("no replica of shard %d is serving: run the same command again once `fanout status` succeeds", shard)
+		return nil, fmt.Errorf("no replica of shard %d is serving: run the same command again once `fanout status` succeeds", shard)
 	}
 	if name := c.Header.Get(tenant.Header); name != "" { // What one tenant has been sent is no progress of another's.
 		status.Cluster += " as " + name
 	}
-	return fmt.Sprintf("%s at %016x", status.Cluster, xxhash.Sum64String(strings.Join(histories, " "))), nil
+	for shards := len(histories); shards >= 0; shards-- {
+		names = append(names, fmt.Sprintf("%s at %016x", status.Cluster, xxhash.Sum64String(strings.Join(histories[:shards], " "))))
+	}
+	return names, nil
 }

@@ -31,7 +31,9 @@ type Config struct {
 	ReplicaLabels []string
 	// TenantLabel, if it is set, gets the name of each block's tenant.
 	TenantLabel string
-	Overlap     Overlap
+	// RenamedTenant is the user's word that the source's tenant of this name is meant to go into one of another.
+	RenamedTenant string
+	Overlap       Overlap
 	// SkipRefused goes on when samples are refused for being too old, in conflict, duplicates of another HA sender's, or invalid.
 	SkipRefused bool
 	// Progress is told which share of the work is done. Calls do not overlap.
@@ -46,6 +48,8 @@ type Tally struct {
 	Uncovered     int64    // samples that were not sent, since another replica has the turn, though their series has none near them
 	Conflicts     int64    // samples that were not sent, since the cluster has another value at their very time
 	Recent        int64    // samples that were not sent, since a live sender may have yet to deliver their time
+	Expired       int64    // samples that were sent, but had passed retention since the import began
+	Relabelled    int64    // samples that were not sent, since the cluster has their series under other labels at that time
 	Gaps          []string // sentences on the history that was left out
 }
 
@@ -56,8 +60,10 @@ type run struct {
 	readers chan struct{} // and one for each goroutine that reads, beyond the first
 	// replicaLabels are the sorted names of all labels of a series that may name its replica.
 	replicaLabels []string
-	// wasInRetention says that all samples were inside retention when the import began. One that has expired since is no loss.
+	// wasInRetention says that all samples are known to have been inside retention when the import began. One that has expired since is no loss.
 	wasInRetention bool
+	// takesWhatIsKept says that nobody has asked for a time: the import is of what the cluster keeps, and goes on past what it does not.
+	takesWhatIsKept bool
 	// rehearsing says that samples are only compared with the cluster's. Nothing is sent or counted.
 	rehearsing bool
 
@@ -138,12 +144,14 @@ func (r *run) count(t Tally) {
 	r.tally.Uncovered += t.Uncovered
 	r.tally.Conflicts += t.Conflicts
 	r.tally.Recent += t.Recent
+	r.tally.Expired += t.Expired
+	r.tally.Relabelled += t.Relabelled
 }
 
 // checkRetention refuses an import whose oldest samples the cluster would refuse.
 func (r *run) checkRetention(oldest int64, began time.Time) error {
 	horizon := r.horizon(began)
-	r.wasInRetention = r.Retention > 0 && oldest >= horizon
+	r.wasInRetention = r.Retention > 0 && !r.RetentionsDiffer && oldest >= horizon
 	if oldest < horizon && !r.SkipRefused {
 		return fmt.Errorf("the import begins at %s, but the cluster keeps nothing before %s: raise its retention with `fanout settings --retention`, "+
 			"or leave out old samples with --since or --skip-refused", formatTime(oldest), formatTime(horizon))

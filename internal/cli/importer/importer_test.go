@@ -169,19 +169,19 @@ func TestWhatAnotherHASenderHasIsSkipped(t *testing.T) {
 }
 
 func TestAnotherHistoryIsAnotherTarget(t *testing.T) {
-	target := func(second string) (string, error) {
+	target := func(second string) ([]string, error) {
 		node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			fmt.Fprintf(w, `{"status": "success", "data": {"cluster": "c", "shards": 2, "stores": [{"replicas": [{"shard": 0, "serving": true, "history": "a"}, %s]}]}}`, second)
 		}))
 		defer node.Close()
 		u, _ := url.Parse(node.URL)
-		return Target(t.Context(), &client.Client{URL: u, HTTP: node.Client()})
+		return Targets(t.Context(), &client.Client{URL: u, HTTP: node.Client()})
 	}
 	before, err := target(`{"shard": 1, "serving": true, "history": "b"}`)
 	require.NoError(t, err)
 	after, err := target(`{"shard": 1, "serving": true, "history": "c"}`)
 	require.NoError(t, err)
-	require.NotEqual(t, before, after)
+	require.NotContains(t, after, before[0])
 	_, err = target(`{"shard": 1}`)
 	require.ErrorContains(t, err, "shard 1")
 }

@@ -140,7 +140,7 @@ func (m *merge) walk(ctx context.Context, w *writer, done uint64, stored storedS
 	if err := set.Err(); err != nil {
 		return err
 	}
-	return w.endOthers(ctx, m.part, stored)
+	return w.finish(ctx, m.part, stored)
 }
 
 func (m *merge) close() {

@@ -39,7 +39,9 @@ type writer struct {
 	decoded  []sample // of the current series
 	request  remotewrite.Request
 	samples  int64  // in the request
-	series   uint64 // that were finished
+	oldest   int64  // of those
+	series   uint64 // that were finished, or wait in changed
+	changed  changedSeries
 	inFlight []chan receipt
 	skipped  bool
 	err      error
@@ -66,6 +68,9 @@ func (w *writer) add(ctx context.Context, name labels.Labels, samples []sample) 
 		} else {
 			w.request.Float(s.time, s.value)
 		}
+		if w.samples == 0 || s.time < w.oldest {
+			w.oldest = s.time
+		}
 		w.samples++
 		if w.request.Size() >= batchBytes {
 			w.flush(ctx)
@@ -81,14 +86,14 @@ func (w *writer) flush(ctx context.Context) {
 	if w.samples > 0 && w.err == nil {
 		full := requests.Get().(*remotewrite.Request)
 		*full, w.request = w.request, *full
-		r, reply := receipt{Tally: Tally{Sent: w.samples}, series: w.series}, make(chan receipt, 1)
+		r, oldest, reply := receipt{Tally: Tally{Sent: w.samples}, series: w.changed.finishedOf(w.series)}, w.oldest, make(chan receipt, 1)
 		w.inFlight = append(w.inFlight, reply)
 		w.senders <- struct{}{}
 		go func() {
 			body := s2.EncodeSnappy(nil, full.Bytes())
 			full.Reset()
 			requests.Put(full)
-			r.Skipped, r.err = w.send(ctx, body)
+			r.Skipped, r.Expired, r.err = w.send(ctx, body, oldest)
 			<-w.senders
 			reply <- r
 		}()
@@ -122,23 +127,27 @@ func (w *writer) close(ctx context.Context, readErr error) (whole bool, err erro
 	return err == nil && !w.skipped, err
 }
 
-// send returns how many of the request's samples it has skipped.
-func (r *run) send(ctx context.Context, body []byte) (int64, error) {
+// send counts the request's samples that are not stored. It takes the time of the oldest.
+func (r *run) send(ctx context.Context, body []byte, oldest int64) (skipped, justExpired int64, _ error) {
 	err := r.retry(ctx, func() error { return r.Send(ctx, body) })
 	var skippable, expired int64
 	if status, ok := errors.AsType[*client.StatusError](err); ok && status.Code == http.StatusBadRequest {
 		skippable, expired = countRefused(status.Header, "expired", "conflict", "other_sender", "invalid"), countRefused(status.Header, "expired")
 	}
 	switch {
-	case err == nil || expired > 0 && r.wasInRetention:
-		return 0, nil
-	case skippable > 0 && r.SkipRefused:
+	case err == nil:
+		return 0, 0, nil
+	case expired > 0 && r.wasInRetention && oldest < r.horizon(time.Now().Add(ahead)): // The cluster's clock may be ahead of this one.
+		return 0, expired, nil
+	case skippable > 0 && r.SkipRefused || expired > 0 && r.takesWhatIsKept:
 		r.Logger.Warn("some samples were refused", "reason", err)
-		return skippable, nil
+		return skippable, 0, nil
+	case expired > 0:
+		return 0, 0, fmt.Errorf("%w; raise their retention with `fanout settings`, or leave out old samples with --since or --skip-refused", err)
 	case skippable > 0:
-		return 0, fmt.Errorf("%w; leave out old samples with --since, or go on without the refused ones with --skip-refused", err)
+		return 0, 0, fmt.Errorf("%w; leave out old samples with --since, or go on without the refused ones with --skip-refused", err)
 	}
-	return 0, fmt.Errorf("%w; the same command goes on from here", err)
+	return 0, 0, fmt.Errorf("%w; the same command goes on from here", err)
 }
 
 // retry makes a request again, unless it would fail in the same way.

@@ -122,31 +122,52 @@ func (r *run) isOfReplica(series []piece) bool {
 	return r.Overlap == Fill || slices.ContainsFunc(series, func(p piece) bool { return p.origin != origin{} })
 }
 
-// addPieces sends the samples that some series have in a part. It must be given all pieces of each, and takes those series out of stored.
-func (w *writer) addPieces(ctx context.Context, pieces []piece, p part, stored storedSeries) error {
+// addPieces sends the samples that some series have in a part, at the latest in finish. It must be given all pieces of each,
+// and takes those series out of stored.
+func (w *writer) addPieces(ctx context.Context, pieces []piece, p part, stored storedSeries) (err error) {
 	for series := range bySeries(pieces) {
-		w.decoded = w.decoded[:0]
-		name := series[0].name
-		offers, offersErr := w.offersOf(series)
-		has, err := w.decode(stored.take(name), true)
-		if err := cmp.Or(offersErr, err); err != nil {
-			return err
-		}
-		var needed []sample
-		if w.isOfReplica(series) {
-			needed = p.targets.choose(name, offers, has, p.span)
+		if live, changes := w.Relabelling.apply(series[0].name); changes {
+			err = w.addChanged(ctx, changed{series, live}, p, stored)
 		} else {
-			needed, err = w.reconcile(name, offers[0].samples, has, p.span)
+			err = w.addSeries(ctx, series, p, stored, nil)
 		}
 		if err != nil {
 			return err
 		}
-		w.add(ctx, name, needed)
-		if err := cmp.Or(w.err, ctx.Err()); err != nil {
-			return err
-		}
 	}
 	return nil
+}
+
+// addSeries takes the pieces of one series, and what the cluster has of it under the labels of live writes, if those differ.
+func (w *writer) addSeries(ctx context.Context, series []piece, p part, stored storedSeries, relabelled []sample) error {
+	w.decoded = w.decoded[:0]
+	name := series[0].name
+	offers, offersErr := w.offersOf(series)
+	has, err := w.decode(stored.take(name), true)
+	if err := cmp.Or(offersErr, err); err != nil {
+		return err
+	}
+	if len(relabelled) > 0 {
+		for i := range offers {
+			offers[i].samples = w.yieldTo(relabelled, offers[i].samples, has, p.span)
+		}
+	}
+	var needed []sample
+	if w.isOfReplica(series) {
+		needed = p.targets.choose(name, offers, has, p.span)
+	} else if needed, err = w.reconcile(name, offers[0].samples, has, p.span); err != nil {
+		return err
+	}
+	w.add(ctx, name, needed)
+	return cmp.Or(w.err, ctx.Err())
+}
+
+// finish follows the last series of a part.
+func (w *writer) finish(ctx context.Context, p part, stored storedSeries) error {
+	if err := w.sendChanged(ctx, p, stored); err != nil {
+		return err
+	}
+	return w.endOthers(ctx, p, stored)
 }
 
 // endOthers sends the stale markers of those series that only the cluster has, where a replica that lacks them takes over.

@@ -1,7 +1,9 @@
 package importer
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -19,7 +21,7 @@ const ahead = 10 * time.Minute
 // RunFrom imports what a server has, by remote read.
 func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, error) {
 	return with(cfg, func(r *run) error {
-		if err := from.Check(ctx); err != nil {
+		if err := cmp.Or(r.checkTenant(from.Tenant()), from.Check(ctx)); err != nil {
 			return err
 		}
 		// The claim waits for the first series, since a tenant whose name is mistyped has none.
@@ -33,15 +35,18 @@ func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, e
 		s.checkDay = func(ctx context.Context, day span) error {
 			return r.checkServersDay(ctx, from, part{span: day, selector: remoteread.Selector{isWitness}})
 		}
-		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, s, began) })
+		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, from, s, began) })
 	})
 }
 
 // copyServer cuts time as the import's first run did, and then adds the time that has passed since.
-func (r *run) copyServer(ctx context.Context, from source, began time.Time) error {
+func (r *run) copyServer(ctx context.Context, server *remoteread.Server, from source, began time.Time) error {
 	first, err := r.spanFrom(began)
 	if err != nil {
 		return err
+	}
+	if err := server.CheckShown(ctx, first.start); errors.Is(err, remoteread.ErrHidden) { // Other faults are for the reads that follow.
+		return fmt.Errorf("%w; or leave out that time with --since", err)
 	}
 	return r.rehearsed(func() error {
 		from.version = r.attempt(began)
@@ -53,7 +58,7 @@ func (r *run) copyDays(ctx context.Context, from source, first span) error {
 	since := span{max(first.start, first.end), min(r.Until, time.Now().Add(ahead).UnixMilli())}
 	emptyKey := digest(from.id, from.version, first.start)
 	for _, d := range slices.Concat(first.days(), since.days()) {
-		if d.end <= get(r.state, &r.state.EmptyUntil, emptyKey) {
+		if until := get(r.state, &r.state.EmptyUntil, emptyKey); until != 0 && d.end <= until {
 			continue
 		}
 		// An empty day uses none of its share, so the days before the source's history count for nothing.
@@ -73,11 +78,14 @@ func (r *run) copyDays(ctx context.Context, from source, first span) error {
 
 // spanFrom returns the time that is asked of a server. Remote read cannot tell where its history begins.
 func (r *run) spanFrom(began time.Time) (span, error) {
-	whole := span{max(r.Since, 0), min(r.Until, began.UnixMilli())}
+	whole := span{r.Since, min(r.Until, began.UnixMilli())}
 	if r.Since != math.MinInt64 {
 		return whole, r.checkRetention(whole.start, began)
 	}
-	whole.start = max(whole.start, r.horizon(began))
+	whole.start, r.takesWhatIsKept = 0, true
+	if r.Retention > 0 {
+		whole.start = r.horizon(began)
+	}
 	r.tally.Gaps = append(r.tally.Gaps, fmt.Sprintf("Nothing before %s was read, since the cluster's retention ends there.", formatTime(whole.start)))
 	return whole, r.checkRetention(min(whole.start, whole.end), began)
 }
@@ -105,7 +113,7 @@ func (r *run) copyRead(ctx context.Context, from *remoteread.Server, p part, cla
 	}
 	w := &writer{run: r, stored: func(uint64) {}}
 	if err = w.addPieces(ctx, pieces, p, stored); err == nil {
-		err = w.endOthers(ctx, p, stored)
+		err = w.finish(ctx, p, stored)
 	}
 	whole, err := w.close(ctx, err)
 	r.advance(p.share)

@@ -10,6 +10,8 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 )
 
 // An outline is what is known of the labels that a part's series will have. It keeps
@@ -74,18 +76,7 @@ func (r *run) readOutlined(ctx context.Context, p part, o outline) ([]piece, err
 	o.shared.Range(func(l labels.Label) {
 		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})
-	for label, values := range o.values {
-		var choices strings.Builder // The first is empty, for series without the label.
-		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
-			choices.WriteString("|" + regexp.QuoteMeta(value))
-		}
-		if choices.Len() > maxChoices || o.shared.Has(label) {
-			continue
-		}
-		if m, err := labels.NewMatcher(labels.MatchRegexp, label, choices.String()); err == nil { // A value may not be UTF-8.
-			p.selector = append(p.selector, m)
-		}
-	}
+	p.selector = append(p.selector, o.choices()...)
 	series, err := r.read(ctx, r.Stored, p, o.shared)
 	if err != nil {
 		return nil, fmt.Errorf("read what the cluster already has: %w", err)
@@ -95,4 +86,21 @@ func (r *run) readOutlined(ctx context.Context, p part, o outline) ([]piece, err
 		pieces[i] = piece{Series: s}
 	}
 	return pieces, nil
+}
+
+// choices returns a matcher for each label that has few enough values.
+func (o outline) choices() (selector remoteread.Selector) {
+	for label, values := range o.values {
+		var choices strings.Builder // The first is empty, for series without the label.
+		for _, value := range slices.Compact(slices.Sorted(slices.Values(values))) {
+			choices.WriteString("|" + regexp.QuoteMeta(value))
+		}
+		if choices.Len() > maxChoices || o.shared.Has(label) {
+			continue
+		}
+		if m, err := labels.NewMatcher(labels.MatchRegexp, label, choices.String()); err == nil { // A value may not be UTF-8.
+			selector = append(selector, m)
+		}
+	}
+	return selector
 }

@@ -36,6 +36,11 @@ func Run(ctx context.Context, cfg Config, places []string) (Tally, error) {
 		if err != nil {
 			return err
 		}
+		for _, b := range found {
+			if err := r.checkTenant(r.ownerOf(b)); err != nil {
+				return err
+			}
+		}
 		return r.resumably(digest(r.Target, places, r.Since), func(began time.Time) error {
 			if err := r.checkRetention(max(r.Since, found[0].MinTime), began); err != nil {
 				return err
@@ -154,7 +159,7 @@ func (s *stream) id() string { return digest(s.Target, s.external, labels.FromMa
 
 // tenant is empty unless the blocks are as Cortex and Mimir upload them, with no label that says whose they are.
 func (s *stream) tenant() string {
-	if b := s.blocks[0]; b.Thanos.Source != "" && s.external.IsEmpty() && s.replicas[b] == (origin{}) {
+	if b := s.blocks[0]; isOfTenant(b, s.external, s.replicas[b]) {
 		return b.Tenant
 	}
 	return ""

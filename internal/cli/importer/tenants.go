@@ -12,8 +12,30 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/base/remotewrite"
+	"github.com/fanoutdb/fanout/internal/cli/blocks"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
+
+// checkTenant refuses to put the series of a source's tenant, if it has one, where a tenant of another name reads them.
+func (r *run) checkTenant(owner string) error {
+	if owner == "" || r.Tenant == "" || owner == r.Tenant || owner == r.RenamedTenant {
+		return nil
+	}
+	return fmt.Errorf("the series of %q would go to the tenant %q: correct one of the names or, if that is meant, give --rename-tenant %s", owner, r.Tenant, owner)
+}
+
+// ownerOf returns a block's tenant, if it is as Cortex and Mimir upload them, and no label is to say whose it is.
+func (r *run) ownerOf(b *blocks.Block) string {
+	external, from, _ := r.externalLabels(b)
+	if r.TenantLabel == "" && (b.Thanos.Labels[blocks.TenantLabel] != "" || isOfTenant(b, external, from)) {
+		return b.Tenant
+	}
+	return ""
+}
+
+func isOfTenant(b *blocks.Block, external labels.Labels, from origin) bool {
+	return b.Thanos.Source != "" && external.IsEmpty() && from == origin{}
+}
 
 // The cluster itself records whose series were imported with each set of labels, so that every later
 // run knows, and so does a backup. A record is a hidden series with only stale markers, which no query returns.

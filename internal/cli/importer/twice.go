@@ -29,8 +29,9 @@ func (r *run) checkNotTwice(ctx context.Context, own piece, day span) error {
 		same, _, err := r.sortBySender(ctx, own, part{span: day, selector: onlyAmong(name, namesakes)})
 		return len(same) > 0, err
 	}
+	live, _ := r.Relabelling.apply(own.name) // whose time is left out
 	for _, name := range namesakes {
-		if !hasMore(own.name, name) {
+		if !hasMore(own.name, name) || labels.Equal(name, live) {
 			continue
 		}
 		if bare, err := isStoredAs(name); err != nil {

@@ -70,7 +70,7 @@ const (
 func (s *Server) FindPivot(ctx context.Context, selector Selector, start, end int64, usable func(label string) bool) (Pivot, bool) {
 	params := url.Values{"start": {model.Time(start).String()}, "end": {model.Time(end).String()}}
 	by := func(label string) (Pivot, bool) {
-		values := s.lookUp(ctx, "label/"+label+"/values", params, func(value string) bool { return selector.allows(label, value) })
+		values := s.lookUp(ctx, "label/"+model.EscapeName(label, model.ValueEncodingEscaping)+"/values", params, func(value string) bool { return selector.allows(label, value) })
 		value, ok := middle(values)
 		return Pivot{label, value}, ok
 	}
@@ -79,7 +79,7 @@ func (s *Server) FindPivot(ctx context.Context, selector Selector, start, end in
 		return p, true
 	}
 	params.Set("match[]", selector.withName().String())
-	names := s.lookUp(ctx, "labels", params, model.LegacyValidation.IsValidLabelName)
+	names := s.lookUp(ctx, "labels", params, model.UTF8Validation.IsValidLabelName)
 	for _, label := range append([]string{model.InstanceLabel}, names...) { // Instances divide a metric most evenly.
 		if label == model.MetricNameLabel || !usable(label) {
 			continue

@@ -30,6 +30,7 @@ import (
 	"github.com/prometheus/prometheus/storage"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/api"
 	"github.com/fanoutdb/fanout/internal/cli/client"
 )
 
@@ -39,6 +40,8 @@ type Server struct {
 	MaxBytes int
 	// Account describes whatever else decides which tenant the client reads.
 	Account string
+	// RefuseHidden makes each Read fail as CheckShown does.
+	RefuseHidden bool
 
 	api      *client.Client
 	endpoint *url.URL
@@ -83,8 +86,17 @@ func (s *Server) Check(ctx context.Context) error {
 	return fmt.Errorf("%s refuses a remote read at %s: %w", s.endpoint.Host, path.Join("/", s.endpoint.Path), err)
 }
 
+// CheckShown fails with ErrHidden unless the server shows all that it has from some time on.
+func (s *Server) CheckShown(ctx context.Context, start int64) error {
+	_, err := s.request(ctx, queryOf(nothing, start, start+1), nil, true)
+	return err
+}
+
 // ErrTooLarge means that the server, or MaxBytes, allows only a smaller read.
 var ErrTooLarge = errors.New("too much for one read")
+
+// ErrHidden means that a Fanout has samples of the time that was asked for, and does not show them.
+var ErrHidden = errors.New("the copy would lack samples")
 
 // overLimit matches how Prometheus, Cortex, Mimir and Fanout word their limits. They do not agree on a status.
 var overLimit = regexp.MustCompile(`(?i)exceed|limit|too (many|large|long)|timed out|ran out`)
@@ -108,6 +120,10 @@ type reply struct {
 
 // ask makes one request. The trailer may be nil.
 func (s *Server) ask(ctx context.Context, query, trailer *prompb.Query) (reply, error) {
+	return s.request(ctx, query, trailer, s.RefuseHidden)
+}
+
+func (s *Server) request(ctx context.Context, query, trailer *prompb.Query, refuseHidden bool) (reply, error) {
 	queries := []*prompb.Query{query}
 	if trailer != nil {
 		queries = append(queries, trailer)
@@ -128,6 +144,9 @@ func (s *Server) ask(ctx context.Context, query, trailer *prompb.Query) (reply, 
 		return reply{}, err
 	}
 	defer resp.Body.Close()
+	if why := resp.Header.Get(api.HiddenHeader); why != "" && refuseHidden {
+		return reply{}, fmt.Errorf("%w: %s", ErrHidden, why)
+	}
 	switch media, _, _ := mime.ParseMediaType(resp.Header.Get("Content-Type")); {
 	case media == "application/x-streamed-protobuf":
 		return readFrames(bufio.NewReaderSize(resp.Body, 64<<10), s.MaxBytes)
