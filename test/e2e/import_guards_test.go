@@ -35,6 +35,9 @@ func TestAnImportGivesNoTenantAnothersSeriesUnasked(t *testing.T) {
 	byFolder, byLabel := filepath.Join(dir, "team-a"), filepath.Join(dir, "download")
 	uploaded(t, byFolder, nil, counter(0, 600, 1, "x"))
 	uploaded(t, byLabel, map[string]string{"__org_id__": "team-a", "site": "eu"}, counter(0, 600, 1, "x"))
+	for _, tenant := range []string{"team-a", "team-b"} {
+		of(c.Client, tenant).Backfill(harness.Sample(origin, 1, "own")).OK()
+	}
 	for _, source := range [][]string{{byFolder}, {byLabel}, {"--label", "site=us", byFolder}, {"--from", c.URL, "--from.header", "X-Scope-OrgID: team-a"}} {
 		requireImportRefused(t, c, `the series of "team-a" would go to the tenant "team-b"`, append(source, "--tenant", "team-b")...)
 	}

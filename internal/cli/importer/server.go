@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ const ahead = 10 * time.Minute
 // RunFrom imports what a server has, by remote read.
 func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, error) {
 	return with(cfg, func(r *run) error {
-		if err := cmp.Or(r.checkTenant(from.Tenant()), from.Check(ctx)); err != nil {
+		if err := from.Check(ctx); err != nil {
 			return err
 		}
 		// The claim waits for the first series, since a tenant whose name is mistyped has none.

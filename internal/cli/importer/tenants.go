@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -57,6 +58,12 @@ func (r *run) claim(ctx context.Context, tenant string) error {
 	for _, record := range records {
 		if earlier := record.Labels().Get(samples.ImportedTenantLabel); earlier != tenant {
 			return fmt.Errorf("the series of %q would be mixed with those of %q, which were imported earlier: %s", tenant, earlier, advice)
+		}
+	}
+	if err := r.checkTenant(tenant); err != nil && len(records) == 0 {
+		// Both names have been typed, since the source is a server. So it may be copied into a tenant that is new.
+		if metrics, readErr := r.Stored.Metrics(ctx); readErr != nil || len(metrics) > 0 {
+			return cmp.Or(readErr, err)
 		}
 	}
 	var request remotewrite.Request
