@@ -23,10 +23,10 @@ The cost: a fault of the body that nobody has marked would be sent again for eve
 | 400, some samples | any of the rows below | Every other part of the request has a receipt. One that has none makes it a 503 |
 | | a bad label, histogram or OTLP point | The decoder, by that series alone |
 | | sealed, too new, expired, deleted, in conflict, merged by relabelling, a sender too many for its group | The shard's `Apply`, in a committed entry. A stored sample is never refused |
-| | a shard's limit on series | The same. A series that could begin in another window is turned back instead, until its job has all stores |
+| | a shard's limit on series | The same. A series that could begin in another window is turned back instead, until its job has all stores. For any other, the leader first [counts all shards](1221-stretch-a-limit-by-what-windows-have-added.md) |
 | | a tenant's limit on series | A strong count of the tenant's series, and then its shard's word, after a read index and by the same row, that it lacks this one |
 | | another sender's time, before cluster version 4 | The deciding shard's ruling |
 | 400, from a helper | | Its `Fanout-Refused` header. Without one, the first node reads the body itself, since 0.3.0 and 8d057ec8 blame it for their own timeout |
 | 400, 401, 403, 415 | the tenant's header, a password, `Content-Type` | The request's headers |
 
-The two rows on limits did not hold with windows: see [XR2](bug-XR2-a-tenants-limit-refuses-active-series.md), [XR3](bug-XR3-without-shard-0-a-limit-gives-400.md) and XR4. HA senders had two more causes of 413, which proved nothing: see [XN1](bug-XN1-many-ha-senders-get-413.md).
+The two rows on limits did not hold with windows: see [XR2](bug-XR2-a-tenants-limit-refuses-active-series.md), [XR3](bug-XR3-without-shard-0-a-limit-gives-400.md) and [XR4](bug-XR4-a-limit-refuses-a-narrow-job.md). HA senders had two more causes of 413, which proved nothing: see [XN1](bug-XN1-many-ha-senders-get-413.md).

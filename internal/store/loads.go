@@ -29,7 +29,7 @@ const (
 	mostSized = 256
 )
 
-// A loadGauge surveys the shards' loads, but only while the planner has decisions to make.
+// A loadGauge surveys the shards' loads, but only while the planner has decisions to make, or a shard refuses series.
 type loadGauge struct {
 	wanted chan struct{} // holds a token while the next survey is
 
@@ -39,10 +39,11 @@ type loadGauge struct {
 
 // A survey is not modified once it is done.
 type survey struct {
-	done  chan struct{}
-	sizes map[placement.ID]int64 // the active series of some keys. It is nil if some shard has not answered
-	loads []planner.Load
-	heard time.Time
+	done    chan struct{}
+	sizes   map[placement.ID]int64 // the active series of some keys
+	partial bool                   // some shard has not answered
+	loads   []planner.Load
+	heard   time.Time
 }
 
 func newSurvey() *survey { return &survey{done: make(chan struct{}), sizes: map[placement.ID]int64{}} }
@@ -81,9 +82,7 @@ func (g *loadGauge) survey(ctx context.Context, n *Node, known map[uint32]planne
 	loads, err := table.Survey(ctx, n.config.Peers, n.topology.Load(), loadsPatience, &about, func(key *table.KeyLoad) {
 		s.sizes[placement.IDOf(key.Id)] += key.Series
 	})
-	if err != nil {
-		s.sizes = nil
-	}
+	s.partial = err != nil
 	for _, l := range loads {
 		known[l.Shard] = planner.Load{Owned: l.Owned(), Series: l.Series}
 	}
@@ -98,27 +97,53 @@ func (g *loadGauge) survey(ctx context.Context, n *Node, known map[uint32]planne
 func (g *loadGauge) recent(ctx context.Context, keys []placement.ID) survey {
 	g.mu.Lock()
 	last, next := *g.last, g.next
-	for _, id := range keys[:min(len(keys), mostSized-len(next.sizes))] {
+	for _, id := range keys[:min(len(keys), max(mostSized-len(next.sizes), 0))] {
 		next.sizes[id] = 0
 	}
 	g.mu.Unlock()
 	age := time.Since(last.heard)
 	if age > planner.ReportPeriod || len(keys) > 0 {
-		select {
-		case g.wanted <- struct{}{}:
-		default:
-		}
+		g.want()
 	}
 	if age > loadsStale || len(keys) > 0 {
 		select {
 		case <-next.done:
-			return *next
+			if last = *next; !last.partial {
+				return last
+			}
 		case <-time.After(loadsWait):
 		case <-ctx.Done():
 		}
 	}
 	last.sizes = nil
 	return last
+}
+
+func (g *loadGauge) want() {
+	select {
+	case g.wanted <- struct{}{}:
+	default:
+	}
+}
+
+// countJobs is shard.Config.CountJobs.
+func (g *loadGauge) countJobs(ctx context.Context, jobs []placement.ID) (all int64, ofJob map[placement.ID]int64, _ error) {
+	g.mu.Lock()
+	next := g.next
+	for _, job := range jobs {
+		next.sizes[job] = 0
+	}
+	g.mu.Unlock()
+	g.want()
+	select {
+	case <-next.done:
+	case <-ctx.Done():
+		return 0, nil, ctx.Err()
+	}
+	for _, l := range next.loads {
+		all += l.Series
+	}
+	return all, next.sizes, nil
 }
 
 func (n *Node) handleLoads(ctx context.Context, body []byte) ([]byte, error) {
@@ -143,12 +168,14 @@ func loadOf(r *shard.Replica, about *table.LoadQuestion) (*table.Load, error) {
 		return nil, errors.New("its labels are damaged")
 	}
 	l := &table.Load{Shard: uint32(r.ID), First: uint64(owned.First), Last: uint64(owned.Last)}
-	for _, n := range series {
+	ofJob := map[placement.ID]int64{}
+	for key, n := range series {
 		l.Series += n
+		ofJob[key.WholeJob()] += n
 	}
 	if !about.AllKeys {
 		for _, key := range about.Keys {
-			if n := series[placement.IDOf(key)]; n > 0 {
+			if n := max(series[placement.IDOf(key)], ofJob[placement.IDOf(key)]); n > 0 {
 				l.Keys = append(l.Keys, &table.KeyLoad{Id: key, Series: n})
 			}
 		}

@@ -191,6 +191,7 @@ func (n *Node) openMachine(id int) (replica.Machine, error) {
 		Metrics:       n.metrics,
 		OnCorrupt:     func(err error) { n.reportCorrupt(id, err) },
 		SetAside:      n.moveAside,
+		CountJobs:     n.placer.loads.countJobs,
 
 		Extras:     n.extras,
 		IndexCache: func() *index.Cache { return n.selections.Derived() },

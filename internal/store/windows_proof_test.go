@@ -15,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/placement"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/ingest/admin"
 )
 
@@ -84,10 +85,14 @@ func TestAFullTenantIsRefusedOnlySeriesThatNoWindowHas(t *testing.T) {
 	})
 }
 
-func (c *routed) change(values settings.Values) {
-	_, err := c.node(0).router.Admin().ChangeSettings(c.t.Context(), c.node(0).Watcher, admin.SettingsChange{Values: values})
-	require.NoError(c.t, err)
+func startLimited(t *testing.T, limits settings.Values) *routed {
+	c := startRouted(t, 0, 6, placement.Windows)
+	n := c.node(0)
+	require.NoError(t, n.router.Admin().RaiseVersion(t.Context(), n.Watcher, version.V5))
+	_, err := n.router.Admin().ChangeSettings(t.Context(), n.Watcher, admin.SettingsChange{Values: limits})
+	require.NoError(t, err)
 	time.Sleep(2 * time.Second)
+	return c
 }
 
 // otherShards returns those that share no store with shard 0.
@@ -119,8 +124,7 @@ func (c *routed) stopShardZero() (restart func()) {
 
 func TestALimitInANarrowWindowWaitsForShardZero(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
-		c := startRouted(t, 0, 6, placement.Windows)
-		c.change(settings.Values{"max-series-per-job": 100})
+		c := startLimited(t, settings.Values{"max-series-per-job": 100})
 		c.moveWithQuota(30, c.otherShards()...)
 		c.requireWritten(c.node(0), podsOf("up", 0, 10))
 		restart := c.stopShardZero()
@@ -129,6 +133,8 @@ func TestALimitInANarrowWindowWaitsForShardZero(t *testing.T) {
 		reply := c.node(0).post(t.Context(), bodyOf(grown), false)
 		require.Equal(t, http.StatusServiceUnavailable, reply.Code, reply.Body.String())
 		restart()
+		time.Sleep(5 * time.Second)
+		c.requireWritten(c.node(0), grown)
 	})
 }
 
@@ -143,4 +149,39 @@ func (c *routed) moveWithQuota(quota int64, shards ...int) {
 		}
 	}
 	time.Sleep(6 * time.Second)
+}
+
+// scrapeOf returns a sample of some metrics for some pods of the job api. Those of one pod are kin.
+func scrapeOf(metrics, from, to int) (all []routedSample) {
+	for metric := range metrics {
+		all = append(all, podsOf(fmt.Sprint("metric_", metric), from, to)...)
+	}
+	return all
+}
+
+// Six shards have room for 1,800 series of the job. Its first window has two.
+func TestALimitRefusesANarrowJobOnlyWhatTheHashWould(t *testing.T) {
+	for name, limit := range map[string]settings.Values{"max-series-per-job": {"max-series-per-job": 300}, "max-series": {"max-series": 460}} {
+		t.Run(name, func(t *testing.T) {
+			bubble.Test(t, func(t *testing.T) {
+				c := startLimited(t, limit)
+				c.moveWithQuota(0, 1, 2)
+				c.requireWritten(c.node(0), scrapeOf(1, 0, 60))
+				time.Sleep(time.Second)
+				c.requireWritten(c.node(1), scrapeOf(20, 0, 60)) // Kin cannot move.
+				time.Sleep(time.Minute)                          // The shards forget what they have measured.
+				c.moveWithQuota(0, 0, 1, 2, 3, 4, 5)
+				c.requireWritten(c.node(2), scrapeOf(1, 60, 260)) // Nor can these, once the job has all shards.
+				c.check()
+
+				for pod := 260; pod < 560; pod += 10 { // 6,000 more
+					c.node(0).post(t.Context(), bodyOf(scrapeOf(20, pod, pod+10)), false)
+					time.Sleep(time.Second)
+				}
+				stored := len(c.ask(`{job="api"}[1h]`))
+				require.Greater(t, stored, 1700)
+				require.Less(t, stored, 2*1800, "the other shards still take their own limit")
+			})
+		})
+	}
 }

@@ -29,6 +29,9 @@ func (k Key) ID() ID {
 	return ID{xxhash.Sum64String(k.Tenant), xxhash.Sum64String(k.Job), xxhash.Sum64String(k.Namespace)}
 }
 
+// WholeJob returns an ID that no key has, and that stands for the keys of all the job's namespaces.
+func (id ID) WholeJob() ID { return ID{Tenant: id.Tenant, Job: id.Job} }
+
 // Compare orders IDs by tenant, then namespace, then job.
 func (id ID) Compare(other ID) int {
 	return cmp.Or(cmp.Compare(id.Tenant, other.Tenant), cmp.Compare(id.Namespace, other.Namespace), cmp.Compare(id.Job, other.Job))

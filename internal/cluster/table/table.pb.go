@@ -266,7 +266,7 @@ type LoadQuestion struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shards        []uint32               `protobuf:"varint,1,rep,packed,name=shards,proto3" json:"shards,omitempty"`
 	AllKeys       bool                   `protobuf:"varint,2,opt,name=all_keys,json=allKeys,proto3" json:"all_keys,omitempty"` // with their samples
-	Keys          []*placementpb.ID      `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`                       // or else only these, and only their series
+	Keys          []*placementpb.ID      `protobuf:"bytes,3,rep,name=keys,proto3" json:"keys,omitempty"`                       // or else only these, and only their series. One with no namespace stands for a whole job
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -30,7 +30,9 @@ type Placement struct {
 	// At most one for each key: the shortest under which any of its series was located.
 	Rows []*placementpb.Row `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	// Keys whose quotas hold nothing back, and for which limits on series refuse. Only earlier releases and their logs have any.
-	Insists       []*placementpb.ID `protobuf:"bytes,3,rep,name=insists,proto3" json:"insists,omitempty"`
+	Insists []*placementpb.ID `protobuf:"bytes,3,rep,name=insists,proto3" json:"insists,omitempty"`
+	// Only a leader sets this, in an entry of its own, from cluster version 5. It replaces the shard's.
+	Stretch       *Stretch `protobuf:"bytes,220,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,134 @@ func (x *Placement) GetInsists() []*placementpb.ID {
 	return nil
 }
 
+func (x *Placement) GetStretch() *Stretch {
+	if x != nil {
+		return x.Stretch
+	}
+	return nil
+}
+
+// A Stretch has the active series that a shard's limits do not count, since windows have put that many more there than the plain hash would.
+type Stretch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Excess        int64                  `protobuf:"varint,1,opt,name=excess,proto3" json:"excess,omitempty"` // of all its series
+	Jobs          []*JobExcess           `protobuf:"bytes,2,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"` // the stamp of the last entry that goes by it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stretch) Reset() {
+	*x = Stretch{}
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stretch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stretch) ProtoMessage() {}
+
+func (x *Stretch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stretch.ProtoReflect.Descriptor instead.
+func (*Stretch) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Stretch) GetExcess() int64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+func (x *Stretch) GetJobs() []*JobExcess {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+func (x *Stretch) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
+type JobExcess struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *placementpb.ID        `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"` // with no namespace
+	Excess        int64                  `protobuf:"varint,2,opt,name=excess,proto3" json:"excess,omitempty"`
+	Until         int64                  `protobuf:"varint,3,opt,name=until,proto3" json:"until,omitempty"` // after which it goes into no further Stretch
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JobExcess) Reset() {
+	*x = JobExcess{}
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JobExcess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JobExcess) ProtoMessage() {}
+
+func (x *JobExcess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JobExcess.ProtoReflect.Descriptor instead.
+func (*JobExcess) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *JobExcess) GetId() *placementpb.ID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *JobExcess) GetExcess() int64 {
+	if x != nil {
+		return x.Excess
+	}
+	return 0
+}
+
+func (x *JobExcess) GetUntil() int64 {
+	if x != nil {
+		return x.Until
+	}
+	return 0
+}
+
 // A Fence is what a shard knows that the sender of a batch or a question does not.
 type Fence struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -103,7 +233,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[1]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -115,7 +245,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[1]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -128,7 +258,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{1}
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Fence) GetEpoch() uint64 {
@@ -170,7 +300,7 @@ type KeyCount struct {
 
 func (x *KeyCount) Reset() {
 	*x = KeyCount{}
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[2]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -182,7 +312,7 @@ func (x *KeyCount) String() string {
 func (*KeyCount) ProtoMessage() {}
 
 func (x *KeyCount) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[2]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -195,7 +325,7 @@ func (x *KeyCount) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyCount.ProtoReflect.Descriptor instead.
 func (*KeyCount) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{2}
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyCount) GetId() *placementpb.ID {
@@ -228,7 +358,7 @@ type LocateQuestion struct {
 
 func (x *LocateQuestion) Reset() {
 	*x = LocateQuestion{}
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[3]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +370,7 @@ func (x *LocateQuestion) String() string {
 func (*LocateQuestion) ProtoMessage() {}
 
 func (x *LocateQuestion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[3]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +383,7 @@ func (x *LocateQuestion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateQuestion.ProtoReflect.Descriptor instead.
 func (*LocateQuestion) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LocateQuestion) GetEpoch() uint64 {
@@ -296,7 +426,7 @@ type Sought struct {
 
 func (x *Sought) Reset() {
 	*x = Sought{}
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[4]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +438,7 @@ func (x *Sought) String() string {
 func (*Sought) ProtoMessage() {}
 
 func (x *Sought) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[4]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +451,7 @@ func (x *Sought) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sought.ProtoReflect.Descriptor instead.
 func (*Sought) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Sought) GetRow() *placementpb.Row {
@@ -366,7 +496,7 @@ type LocateAnswer struct {
 
 func (x *LocateAnswer) Reset() {
 	*x = LocateAnswer{}
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[5]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -378,7 +508,7 @@ func (x *LocateAnswer) String() string {
 func (*LocateAnswer) ProtoMessage() {}
 
 func (x *LocateAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_write_placement_proto_msgTypes[5]
+	mi := &file_internal_cluster_write_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -391,7 +521,7 @@ func (x *LocateAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LocateAnswer.ProtoReflect.Descriptor instead.
 func (*LocateAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_cluster_write_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LocateAnswer) GetPresent() []bool {
@@ -461,11 +591,20 @@ var File_internal_cluster_write_placement_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_write_placement_proto_rawDesc = "" +
 	"\n" +
-	"&internal/cluster/write/placement.proto\x12\ffanout.write\x1a3internal/base/placement/placementpb/placement.proto\"|\n" +
+	"&internal/cluster/write/placement.proto\x12\ffanout.write\x1a3internal/base/placement/placementpb/placement.proto\"\xae\x01\n" +
 	"\tPlacement\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12.\n" +
-	"\ainsists\x18\x03 \x03(\v2\x14.fanout.placement.IDR\ainsists\"\x93\x01\n" +
+	"\ainsists\x18\x03 \x03(\v2\x14.fanout.placement.IDR\ainsists\x120\n" +
+	"\astretch\x18\xdc\x01 \x01(\v2\x15.fanout.write.StretchR\astretch\"d\n" +
+	"\aStretch\x12\x16\n" +
+	"\x06excess\x18\x01 \x01(\x03R\x06excess\x12+\n" +
+	"\x04jobs\x18\x02 \x03(\v2\x17.fanout.write.JobExcessR\x04jobs\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"_\n" +
+	"\tJobExcess\x12$\n" +
+	"\x02id\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x02id\x12\x16\n" +
+	"\x06excess\x18\x02 \x01(\x03R\x06excess\x12\x14\n" +
+	"\x05until\x18\x03 \x01(\x03R\x05until\"\x93\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x120\n" +
@@ -507,31 +646,36 @@ func file_internal_cluster_write_placement_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_write_placement_proto_rawDescData
 }
 
-var file_internal_cluster_write_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_cluster_write_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_cluster_write_placement_proto_goTypes = []any{
 	(*Placement)(nil),       // 0: fanout.write.Placement
-	(*Fence)(nil),           // 1: fanout.write.Fence
-	(*KeyCount)(nil),        // 2: fanout.write.KeyCount
-	(*LocateQuestion)(nil),  // 3: fanout.write.LocateQuestion
-	(*Sought)(nil),          // 4: fanout.write.Sought
-	(*LocateAnswer)(nil),    // 5: fanout.write.LocateAnswer
-	(*placementpb.Row)(nil), // 6: fanout.placement.Row
-	(*placementpb.ID)(nil),  // 7: fanout.placement.ID
+	(*Stretch)(nil),         // 1: fanout.write.Stretch
+	(*JobExcess)(nil),       // 2: fanout.write.JobExcess
+	(*Fence)(nil),           // 3: fanout.write.Fence
+	(*KeyCount)(nil),        // 4: fanout.write.KeyCount
+	(*LocateQuestion)(nil),  // 5: fanout.write.LocateQuestion
+	(*Sought)(nil),          // 6: fanout.write.Sought
+	(*LocateAnswer)(nil),    // 7: fanout.write.LocateAnswer
+	(*placementpb.Row)(nil), // 8: fanout.placement.Row
+	(*placementpb.ID)(nil),  // 9: fanout.placement.ID
 }
 var file_internal_cluster_write_placement_proto_depIdxs = []int32{
-	6, // 0: fanout.write.Placement.rows:type_name -> fanout.placement.Row
-	7, // 1: fanout.write.Placement.insists:type_name -> fanout.placement.ID
-	6, // 2: fanout.write.Fence.rows:type_name -> fanout.placement.Row
-	2, // 3: fanout.write.Fence.crowded:type_name -> fanout.write.KeyCount
-	7, // 4: fanout.write.KeyCount.id:type_name -> fanout.placement.ID
-	4, // 5: fanout.write.LocateQuestion.keys:type_name -> fanout.write.Sought
-	6, // 6: fanout.write.Sought.row:type_name -> fanout.placement.Row
-	1, // 7: fanout.write.LocateAnswer.fence:type_name -> fanout.write.Fence
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8,  // 0: fanout.write.Placement.rows:type_name -> fanout.placement.Row
+	9,  // 1: fanout.write.Placement.insists:type_name -> fanout.placement.ID
+	1,  // 2: fanout.write.Placement.stretch:type_name -> fanout.write.Stretch
+	2,  // 3: fanout.write.Stretch.jobs:type_name -> fanout.write.JobExcess
+	9,  // 4: fanout.write.JobExcess.id:type_name -> fanout.placement.ID
+	8,  // 5: fanout.write.Fence.rows:type_name -> fanout.placement.Row
+	4,  // 6: fanout.write.Fence.crowded:type_name -> fanout.write.KeyCount
+	9,  // 7: fanout.write.KeyCount.id:type_name -> fanout.placement.ID
+	6,  // 8: fanout.write.LocateQuestion.keys:type_name -> fanout.write.Sought
+	8,  // 9: fanout.write.Sought.row:type_name -> fanout.placement.Row
+	3,  // 10: fanout.write.LocateAnswer.fence:type_name -> fanout.write.Fence
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_write_placement_proto_init() }
@@ -545,7 +689,7 @@ func file_internal_cluster_write_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_write_placement_proto_rawDesc), len(file_internal_cluster_write_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

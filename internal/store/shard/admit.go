@@ -78,6 +78,7 @@ type outcome struct {
 	deleted            *deletion.Reply
 	tookStep           bool
 	unread             []unread
+	limited            limitedJobs
 }
 
 func (a *entryWriter) run(encoded []byte) error {
@@ -294,10 +295,10 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	}
 	reason := write.Accepted
 	if activate && !a.handover { // which must lose no sample
-		reason = a.limiter.check(samples.ActiveSeries, o)
+		reason = a.checkActive(o, create && a.birth.movable)
 	}
 	if create && !a.handover && reason == write.Accepted {
-		reason = a.limiter.check(samples.StoredSeries, o)
+		reason = a.limiter.check(samples.StoredSeries, o, excess{})
 	}
 	if reason != write.Accepted {
 		return reason, nil

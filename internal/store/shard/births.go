@@ -58,6 +58,7 @@ func (a *entryWriter) takeTerms(hasRecords bool) (err error) {
 	if a.terms, err = termsOf(a.Placement); err == nil {
 		a.fence.adopt(a.terms.epoch, a.terms.rows)
 	}
+	a.takeStretch()
 	if hasRecords && a.stage() != Settled && a.usesRows() {
 		a.fence.writtenAt = a.index
 	}

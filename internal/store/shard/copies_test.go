@@ -35,8 +35,8 @@ func TestATallyIsKeptOnlyIfAPairsSeriesAreNearALimitWhenCountedOnce(t *testing.T
 			replicas[1] = limiter{}
 			reset(&replicas[1])
 		}
-		reason := replicas[2].check(p, o)
-		require.Equal(t, [2]write.Reason{reason, reason}, [2]write.Reason{replicas[0].check(p, o), replicas[1].check(p, o)}, "copy %d", n)
+		reason := replicas[2].check(p, o, excess{})
+		require.Equal(t, [2]write.Reason{reason, reason}, [2]write.Reason{replicas[0].check(p, o, excess{}), replicas[1].check(p, o, excess{})}, "copy %d", n)
 		if reason != write.Accepted {
 			require.Equal(t, limit/2, n/2)
 			return

@@ -23,10 +23,11 @@ import (
 //
 // Only the goroutine that applies entries changes it, so that one reads it without the lock.
 type fence struct {
-	mu     sync.RWMutex
-	epoch  uint64
-	rows   map[placement.ID]*placement.Row // without quotas
-	graves map[placement.ID][]grave
+	mu      sync.RWMutex
+	epoch   uint64
+	rows    map[placement.ID]*placement.Row // without quotas
+	graves  map[placement.ID][]grave
+	stretch *write.Stretch // nil unless one is in force; is never modified
 	standing
 
 	rowBytes, graveBytes int64
@@ -174,7 +175,7 @@ func (p fencePart) reset(m *Machine) { _ = p.load(m, &shardpb.State{}) } // whic
 
 func (fencePart) save(m *Machine, s *shardpb.State) {
 	if f := &m.fence; f.epoch > 0 || f.bytes() > 0 || len(f.heard) > 0 || f.hasRowsIn != 0 || f.writtenAt != 0 || f.endedAt != 0 {
-		s.Fence = &shardpb.Fence{Epoch: f.epoch, Rows: protoOf(f.rows), Graves: gravesProto(f.graves), Standing: f.standing.proto()}
+		s.Fence = &shardpb.Fence{Epoch: f.epoch, Rows: protoOf(f.rows), Graves: gravesProto(f.graves), Standing: f.standing.proto(), Stretch: f.stretch}
 	}
 }
 
@@ -184,6 +185,7 @@ func (fencePart) load(m *Machine, s *shardpb.State) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.epoch, f.standing = s.Fence.GetEpoch(), standingOf(s.Fence.GetStanding())
+	f.stretch = s.Fence.GetStretch()
 	f.rows, f.rowBytes = map[placement.ID]*placement.Row{}, 0
 	for _, row := range rows {
 		f.put(row)

@@ -7,6 +7,7 @@
 package shard
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -57,6 +58,8 @@ type Config struct {
 	Logger     *slog.Logger
 	Metrics    *Metrics
 	OnCorrupt  func(error) // a read met a bad checksum
+	// CountJobs may be nil. It returns the series of all shards that answer, as ActiveByKey counts them, and those of some whole jobs.
+	CountJobs func(context.Context, []placement.ID) (all int64, ofJob map[placement.ID]int64, _ error)
 	// SetAside moves a folder to where it is kept until an operator deletes it, and returns that place.
 	SetAside func(folder string) (string, error)
 	// DroppedDir is for the samples of entries that will never be applied (keep.go).
@@ -67,6 +70,8 @@ type Config struct {
 type Machine struct {
 	config Config
 	db     *samples.DB
+
+	stretcher stretcher
 
 	// Changed only by the goroutine that applies entries.
 	applied   uint64

@@ -194,6 +194,9 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 	if len(result.unread) > 0 {
 		result, err = r.decideUnread(ctx, origin, result)
 	}
+	if err == nil && !result.receipt.Again {
+		result.receipt.Again, err = r.stretchFor(ctx, result.limited, result.receipt.Stamp)
+	}
 	if at := r.DeletedAt(); len(batch) == 0 && at != 0 && origin.After <= at { // It stands for exemplars, which may be of a deleted series.
 		result.receipt.Again = true
 	}

@@ -192,7 +192,7 @@ func (t *tally) hasRoomForState(o jobMetric, share int64) bool {
 
 // check returns why a population has no room for another series of that job and metric, or
 // write.Accepted.
-func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
+func (l *limiter) check(p samples.Population, o jobMetric, beyond excess) write.Reason {
 	t, limits, total := l.tally(p), l.limits[p], l.total(p)
 	if t == nil || t.identities.has(o.identity) {
 		return write.Accepted
@@ -200,22 +200,30 @@ func (l *limiter) check(p samples.Population, o jobMetric) write.Reason {
 	if o.metric == samples.RuleState && t.hasRoomForState(o, limits.allow(write.ShardScope, 0)/ruleStateShare) {
 		return write.Accepted
 	}
+	total = max(total-beyond.shard, 0)
+	ofJob := func(series int64) int64 { // A job's metrics are taken to be as uneven as it is.
+		if beyond.job == 0 {
+			return series
+		}
+		job := max(t.count(write.JobScope, o), beyond.job)
+		return series * (job - beyond.job) / job
+	}
 	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit
 		return l.refuse(p, write.ShardScope, o)
 	}
 	for scope := range write.ShardScope {
-		own := min(t.count(scope, o), total)
+		own := min(ofJob(t.count(scope, o)), total)
 		if scope == write.JobScope && limits.Job == 0 || scope == write.MetricScope && limits.Metric == 0 {
 			// Leave out the job's largest metric, or the metric's largest job. That pair has a limit
 			// of its own, and its series must not block the rest of the job or of the metric.
-			own -= min(t.largestGroup(scope, o), own)
+			own -= min(ofJob(t.largestGroup(scope, o)), own)
 		}
 		if own >= limits.allow(scope, total-own) {
 			return l.refuse(p, scope, o)
 		}
 	}
 	// However many jobs and metrics a tenant makes up, it leaves the others an eighth of the room.
-	if own := min(t.tenants.count(o.tenant), total); o.tenant != 0 && own/7 >= limits.allow(write.ShardScope, total) {
+	if own := min(t.tenants.count(o.tenant)-max(beyond.shard, beyond.job), total); o.tenant != 0 && own/7 >= limits.allow(write.ShardScope, total) {
 		return l.refuse(p, write.ShardScope, o)
 	}
 	return write.Accepted

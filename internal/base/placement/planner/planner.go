@@ -247,13 +247,11 @@ func namespaceOf(id placement.ID) placement.ID {
 	return placement.ID{Tenant: id.Tenant, Namespace: id.Namespace}
 }
 
-func jobOf(id placement.ID) placement.ID { return placement.ID{Tenant: id.Tenant, Job: id.Job} }
-
 // join adds the triples of a row's window to those of its namespace and its job.
 func (p *Planner) join(row *placement.Row) {
 	if row.Narrow() {
 		triples := p.touched(row.Newest())
-		for _, group := range []placement.ID{namespaceOf(row.ID), jobOf(row.ID)} {
+		for _, group := range []placement.ID{namespaceOf(row.ID), row.ID.WholeJob()} {
 			p.groups[group] = union(p.groups[group], triples)
 		}
 	}
@@ -264,7 +262,7 @@ var noNamespace = placement.Key{}.ID().Namespace
 // near returns the triples that queries are likely to ask together with a key's: those of its namespace.
 // A key without one may have the results of rules over its job.
 func (p *Planner) near(id placement.ID) set {
-	if triples := p.groups[jobOf(id)]; triples.Len() > 0 && (id.Namespace == noNamespace || p.groups[namespaceOf(id)].Len() == 0) {
+	if triples := p.groups[id.WholeJob()]; triples.Len() > 0 && (id.Namespace == noNamespace || p.groups[namespaceOf(id)].Len() == 0) {
 		return triples
 	}
 	return p.groups[namespaceOf(id)]

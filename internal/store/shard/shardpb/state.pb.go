@@ -11,6 +11,7 @@ import (
 	settingspb "github.com/fanoutdb/fanout/internal/base/settings/settingspb"
 	ha "github.com/fanoutdb/fanout/internal/cluster/ha"
 	rulestore "github.com/fanoutdb/fanout/internal/cluster/rulestore"
+	write "github.com/fanoutdb/fanout/internal/cluster/write"
 	exemplarspb "github.com/fanoutdb/fanout/internal/storage/exemplars/exemplarspb"
 	pairspb "github.com/fanoutdb/fanout/internal/storage/pairs/pairspb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
@@ -479,6 +480,7 @@ type Fence struct {
 	Rows          []*placementpb.Row     `protobuf:"bytes,2,rep,name=rows,proto3" json:"rows,omitempty"`
 	Graves        []*Grave               `protobuf:"bytes,3,rep,name=graves,proto3" json:"graves,omitempty"`
 	Standing      *Standing              `protobuf:"bytes,4,opt,name=standing,proto3" json:"standing,omitempty"`
+	Stretch       *write.Stretch         `protobuf:"bytes,220,opt,name=stretch,proto3" json:"stretch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -537,6 +539,13 @@ func (x *Fence) GetGraves() []*Grave {
 func (x *Fence) GetStanding() *Standing {
 	if x != nil {
 		return x.Standing
+	}
+	return nil
+}
+
+func (x *Fence) GetStretch() *write.Stretch {
+	if x != nil {
+		return x.Stretch
 	}
 	return nil
 }
@@ -1907,7 +1916,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x8d\v\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x8d\v\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -1958,12 +1967,13 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
-	"\x05since\x18\x02 \x01(\x03R\x05since\"\xa9\x01\n" +
+	"\x05since\x18\x02 \x01(\x03R\x05since\"\xdb\x01\n" +
 	"\x05Fence\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12)\n" +
 	"\x04rows\x18\x02 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12+\n" +
 	"\x06graves\x18\x03 \x03(\v2\x13.fanout.shard.GraveR\x06graves\x122\n" +
-	"\bstanding\x18\x04 \x01(\v2\x16.fanout.shard.StandingR\bstanding\"]\n" +
+	"\bstanding\x18\x04 \x01(\v2\x16.fanout.shard.StandingR\bstanding\x120\n" +
+	"\astretch\x18\xdc\x01 \x01(\v2\x15.fanout.write.StretchR\astretch\"]\n" +
 	"\x05Grave\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x03key\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
@@ -2125,10 +2135,11 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*exemplarspb.List)(nil),    // 30: fanout.exemplars.List
 	(*Cold)(nil),                // 31: fanout.shard.Cold
 	(*placementpb.Row)(nil),     // 32: fanout.placement.Row
-	(*placementpb.ID)(nil),      // 33: fanout.placement.ID
-	(*Range)(nil),               // 34: fanout.shard.Range
-	(*Numbering)(nil),           // 35: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 36: fanout.pairs.Ledger
+	(*write.Stretch)(nil),       // 33: fanout.write.Stretch
+	(*placementpb.ID)(nil),      // 34: fanout.placement.ID
+	(*Range)(nil),               // 35: fanout.shard.Range
+	(*Numbering)(nil),           // 36: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 37: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	10, // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -2157,22 +2168,23 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	32, // 23: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
 	4,  // 24: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
 	5,  // 25: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
-	33, // 26: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	6,  // 27: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
-	34, // 28: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	14, // 29: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	17, // 30: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	19, // 31: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	20, // 32: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	35, // 33: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	35, // 34: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	23, // 35: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	36, // 36: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	33, // 26: fanout.shard.Fence.stretch:type_name -> fanout.write.Stretch
+	34, // 27: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	6,  // 28: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
+	35, // 29: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	14, // 30: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	17, // 31: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	19, // 32: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	20, // 33: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	36, // 34: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	36, // 35: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	23, // 36: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	37, // 37: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
