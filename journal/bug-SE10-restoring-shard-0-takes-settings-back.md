@@ -2,7 +2,7 @@
 
 **Found by:** a model that reviewed the code, on 8d057ec8.
 
-**How it showed:** With 20 days set, a restore of shard 0 brought back 2, and the other shards sent their days to the bucket for good.
+**How it showed:** With 20 days set, a restore of shard 0 brought back 2, and the other shards sent their days to the bucket for good. Another model saw the other shards drop exemplars as their memory went back (YL11).
 
 **Cause:** `Succeeding` merged some fields by hand, and every other went back.
 

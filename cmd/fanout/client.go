@@ -49,10 +49,12 @@ func withClientAt(cmd *kingpin.CmdClause, urlFlag *kingpin.FlagClause, run func(
 	}
 }
 
+const tenantVariable = "FANOUT_TENANT"
+
 // withTenant is withClient for a command that reads or writes a tenant's data.
 func withTenant(cmd *kingpin.CmdClause, run func(context.Context, *client.Client) error) func(context.Context) error {
 	var tenants tenant.Scope
-	cmd.Flag("tenant", "The tenant, in a cluster with --tenants. A read may name several, as 'a|b'.").Envar("FANOUT_TENANT").PlaceHolder("NAME").
+	cmd.Flag("tenant", "The tenant, in a cluster with --tenants. A read may name several, as 'a|b'.").Envar(tenantVariable).PlaceHolder("NAME").
 		SetValue(optional(&tenants, func(text string) (tenant.Scope, error) { return tenant.Parse(text, "") }))
 	return withClient(cmd, func(ctx context.Context, c *client.Client) error {
 		if !tenants.IsZero() {

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"net/url"
 	"os"
+	"slices"
 	"strconv"
 
 	"github.com/alecthomas/kingpin/v2"
@@ -100,6 +102,9 @@ func (f *limitFlags) add(cmd *kingpin.CmdClause, values settings.Values) {
 	}
 }
 
+// alsoOfTenants are the cluster's settings that an operator may mean for one tenant.
+var alsoOfTenants = []string{settings.RetentionName, retention.FilterFlag, settings.ActiveSeries.String()}
+
 // addTo completes the parameters of a change, if there is one.
 func (f *limitFlags) addTo(params url.Values) error {
 	maps.Copy(params, f.given)
@@ -108,6 +113,8 @@ func (f *limitFlags) addTo(params url.Values) error {
 		return errors.New("give either --tenant NAME or --all-tenants, to say whose limits these are")
 	case f.tenant == "*":
 		return errors.New("--tenant takes a name, not a pattern: give --all-tenants for the limits of every tenant")
+	case f.tenant == "" && !f.all && os.Getenv(tenantVariable) != "" && slices.ContainsFunc(alsoOfTenants, params.Has):
+		return fmt.Errorf("$%s names a tenant, but this would change the setting of all: give --tenant NAME, or unset that variable", tenantVariable)
 	case len(params) == 0:
 	case f.all:
 		params.Set(api.OfAllTenants, "true")

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/common/model"
@@ -28,8 +29,11 @@ func retentionsFor(asker tenant.Scope, s settings.Settings) (shown Retentions) {
 	}
 	policy, longest := s.Retentions.Policy(), time.Duration(0)
 	for _, f := range policy.Filters {
-		if longest = max(longest, f.Keep); asker.IsZero() {
+		if asker.IsZero() {
 			shown.RetentionFilters = append(shown.RetentionFilters, f.String())
+		}
+		if f.Keep > longest && (asker.IsZero() || slices.ContainsFunc(asker.Names(), f.Concerns)) {
+			longest = f.Keep
 		}
 	}
 	shown.TenantRetentions = map[string]string{}

@@ -170,7 +170,7 @@ func New(config Config) *Router {
 	}
 	r.routes = route.New(r.ctx, rows, r.leaders, r.pool, config.Registerer)
 	r.rulings = client.New(r.ctx, rulingHost{r}, r.leaders, r.pool, config.Pending, config.Logger)
-	r.admin = admin.New(r.leaders, r.rulings, config.Logger)
+	r.admin = admin.New(r.leaders, r.rulings, config.HA, config.Logger)
 	r.handoff = newHandoff(r, config)
 	r.metrics = newMetrics(config.Registerer, r.strain.current)
 	if config.Registerer != nil {

@@ -58,6 +58,12 @@ func (f Filter) Names(label string) bool {
 	return slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == label })
 }
 
+// Concerns reports whether the filter can match a series of some tenant.
+func (f Filter) Concerns(name string) bool {
+	matchers, _ := parseSelector(f.Selector)
+	return !slices.ContainsFunc(matchers, func(m *labels.Matcher) bool { return m.Name == tenant.ShownLabel && !m.Matches(name) })
+}
+
 // ParseDuration reads a retention, or Unset, for which it returns 0.
 func ParseDuration(text string) (time.Duration, error) {
 	if strings.TrimSpace(text) == Unset {
@@ -81,16 +87,20 @@ func ParseFilter(text string) (Filter, error) {
 	if err != nil {
 		return Filter{}, fmt.Errorf("the selector %.200q: %w", text[:colon], err)
 	}
+	selector := spell(matchers)
+	if len(selector) > longestSelector {
+		return Filter{}, errLongSelector
+	}
+	return Filter{selector, keep}, nil
+}
+
+func spell(matchers []*labels.Matcher) string {
 	var spelled []string
 	for _, m := range matchers {
 		spelled = append(spelled, m.String())
 	}
 	slices.Sort(spelled)
-	selector := "{" + strings.Join(slices.Compact(spelled), ",") + "}"
-	if len(selector) > longestSelector {
-		return Filter{}, errLongSelector
-	}
-	return Filter{selector, keep}, nil
+	return "{" + strings.Join(slices.Compact(spelled), ",") + "}"
 }
 
 var errLongSelector = fmt.Errorf("a filter's selector has at most %d bytes", longestSelector)

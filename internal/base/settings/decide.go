@@ -21,6 +21,7 @@ type Wish struct {
 	Cluster      time.Duration // its --retention, or 0
 	Change       retention.Change
 	Files        Files
+	HA           []retention.HALabels // of the node that decides
 }
 
 // Files is what the query nodes' files of overrides say.
@@ -62,6 +63,9 @@ func (s Settings) Decide(edited Settings, w Wish, now time.Time) (_ Settings, sh
 		if mayTake && keep >= edited.LateWindow && edited.ClusterVersion >= version.V4 {
 			rules.FromFile[name] = keep
 		}
+	}
+	for _, ha := range w.HA {
+		rules.Policy = rules.KeepingCopies(ha)
 	}
 	edited.Retentions = edited.Retentions.WithPolicy(rules.Policy)
 	if edited == s {

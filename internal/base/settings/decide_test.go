@@ -131,3 +131,24 @@ func TestTheMergeNamesEverySetting(t *testing.T) {
 		require.True(t, given[field.Name], "say in merged what a restore of the deciding shard does to %s", field.Name)
 	}
 }
+
+func TestAFilterGoesOnKeepingSeriesWhoseLabelBecomesAReplicaLabel(t *testing.T) {
+	const copies = `{cluster!="",job="x",replica=""}`
+	wish := Wish{HA: []retention.HALabels{{Replica: "replica", Cluster: "cluster"}}}
+	for given, added := range map[retention.Filter]time.Duration{
+		{Selector: `{job="x",replica="a"}`, Keep: 400 * day}:  400 * day,
+		{Selector: `{job="x",replica="b"}`, Keep: 3 * day}:    0,
+		{Selector: `{job="x",replica!="a"}`, Keep: 3 * day}:   30 * day,
+		{Selector: `{job="x",replica!="b"}`, Keep: 400 * day}: 0,
+		{Selector: `{job="x"}`, Keep: 3 * day}:                0,
+	} {
+		s := having(retention.Policy{Filters: []retention.Filter{given}})
+		next, shortened, err := s.Decide(s, wish, noon)
+		require.NoError(t, err)
+		require.Empty(t, shortened)
+		require.Equal(t, s.Rules().With(retention.Change{Filters: []retention.Filter{{Selector: copies, Keep: added}}}), next.Rules().Policy, given)
+		again, _, err := next.Decide(next, wish, noon)
+		require.NoError(t, err)
+		require.Equal(t, next, again)
+	}
+}

@@ -10,10 +10,12 @@ import (
 	"sync"
 	"time"
 
+	"github.com/fanoutdb/fanout/internal/base/retention"
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/ha/client"
 	"github.com/fanoutdb/fanout/internal/cluster/leader"
+	"github.com/fanoutdb/fanout/internal/ingest/decode"
 )
 
 // electionPatience outlasts an election, so that a caller rarely sees one.
@@ -23,6 +25,7 @@ const electionPatience = 8 * time.Second
 type Client struct {
 	leaders  *leader.Client
 	setAside *client.Client // reaches the samples of HA senders that cluster version 3 has yet to store
+	ha       []retention.HALabels
 	logger   *slog.Logger
 
 	mu      sync.Mutex
@@ -30,8 +33,12 @@ type Client struct {
 }
 
 // New returns a client that reaches the shards through leaders.
-func New(leaders *leader.Client, setAside *client.Client, logger *slog.Logger) *Client {
-	return &Client{leaders: leaders, setAside: setAside, logger: logger}
+func New(leaders *leader.Client, setAside *client.Client, ha []decode.HALabelPair, logger *slog.Logger) *Client {
+	c := &Client{leaders: leaders, setAside: setAside, logger: logger}
+	for _, pair := range ha {
+		c.ha = append(c.ha, retention.HALabels(pair))
+	}
+	return c
 }
 
 func (c *Client) version() version.Cluster { return c.leaders.Peers.Version().Get() }

@@ -12,7 +12,8 @@ import (
 
 const cutPeriod, cutTimeout = 20 * time.Second, 15 * time.Second
 
-// KeepCutting has the shards delete the samples that the retention of a tenant or a selector has hidden for a day. It returns when ctx ends.
+// KeepCutting has the shards delete the samples that the retention of a tenant or a selector has hidden for a day. It first
+// makes sure that no filter loses sight of HA senders' series by this node's flags. It returns when ctx ends.
 func (c *Client) KeepCutting(ctx context.Context, w *feed.Watcher) {
 	for sleep.For(ctx, cutPeriod) {
 		try, cancel := context.WithTimeout(ctx, cutTimeout)
@@ -29,6 +30,10 @@ func (c *Client) cutDue(ctx context.Context, w *feed.Watcher) error {
 	heard := w.Settings()
 	if !heard.Retentions.Differ() || !allGoBy(w, heard.Version) {
 		return nil
+	}
+	if next, _, err := heard.Decide(heard, settings.Wish{HA: c.ha}, w.Wall()); err == nil && next != heard {
+		c.logger.Warn("a retention filter names a replica label, which filters do not see in HA senders' series, so another is added for those: see `fanout settings`")
+		return c.Grant(ctx, w, settings.Wish{})
 	}
 	name, err := c.leaders.To(settings.DecidingShard).Seek(ctx, "")
 	if err != nil {

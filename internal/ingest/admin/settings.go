@@ -174,6 +174,7 @@ func (c *Client) decideSettings(ctx context.Context, w *feed.Watcher, wish setti
 		return current, false, err
 	}
 	_, now := w.Clocks()
+	wish.HA = c.ha
 	for announced := map[settings.Notice]bool{}; ; {
 		next, shortened, invalid := current.Decide(edit(current), wish, now)
 		if next != current {

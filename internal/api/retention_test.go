@@ -1,0 +1,22 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/base/retention"
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+)
+
+func TestATenantLearnsNothingOfAnothersFilter(t *testing.T) {
+	s := settings.Defaults()
+	s.Retentions = s.Retentions.WithPolicy(retention.Policy{Filters: []retention.Filter{{Selector: `{__tenant_id__="b"}`, Keep: 365 * 24 * time.Hour}}})
+	for names, want := range map[string]string{"a": "30d", "b": "1y", "a|b": "1y"} {
+		asker, err := tenant.Parse(names, "")
+		require.NoError(t, err)
+		require.Equal(t, want, retentionsFor(asker, s).LongestRetention, names)
+	}
+}
