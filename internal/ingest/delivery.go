@@ -3,8 +3,11 @@ package ingest
 import (
 	"encoding/binary"
 	"math"
+	"net/http"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 // A Delivery tells how far a sender's queue had got with one request that the shards have taken.
@@ -14,7 +17,9 @@ type Delivery struct {
 	Queue uint64
 	// Oldest and Newest are sample times.
 	Oldest, Newest int64
-	// PutOff says that its sender, an HA standby that would take over, must send it again.
+	// Tenant is empty in a cluster without tenants.
+	Tenant string
+	// PutOff says that its sender got 503 instead, and will send it again after a pause. Only Tenant is then set.
 	PutOff bool
 }
 
@@ -27,12 +32,23 @@ func (r *Router) deliver(samples *request) error {
 		return err
 	}
 	d := samples.delivery
-	d.PutOff = samples.resend == errTakeoverWaits
+	d.Tenant = samples.tenant.String()
 	r.seal.Delivered(d.Newest)
+	r.tellWatcher(d)
+	return nil
+}
+
+// noteAnswer reports a sender's request that gets 503, whatever the cause.
+func (r *Router) noteAnswer(sender tenant.Scope, status *int) {
+	if *status == http.StatusServiceUnavailable {
+		r.tellWatcher(Delivery{Tenant: sender.String(), PutOff: true})
+	}
+}
+
+func (r *Router) tellWatcher(d Delivery) {
 	if watcher := r.watcher.Load(); watcher != nil {
 		(*watcher)(d)
 	}
-	return nil
 }
 
 // noteDelivery reads a request that has just been split. By the time that its shards answer, it has left the processor's caches.

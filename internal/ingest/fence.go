@@ -202,7 +202,7 @@ func (l *shardQueue) markOvertaken(ctx context.Context, stamp int64) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, leader.RollCallTimeout)
 	defer cancel()
-	recent, err := deletion.Recent(asking, l.router.leaders.Peers.Apart(l.leader), l.shard, from, deleted)
+	recent, err := deletion.Recent(asking, l.router.leaders.To(l.shard).At(l.leader), l.shard, from, deleted)
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}

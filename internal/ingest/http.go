@@ -75,10 +75,13 @@ func (r *Router) serve(w http.ResponseWriter, req *http.Request, choose func(htt
 
 func (r *Router) handle(w http.ResponseWriter, req *http.Request, p decode.Protocol, backfill bool) (status int, err error) {
 	sent := r.pulse.sendingOf(req.Context())
+	sender, err := r.tenants.SenderOf(req)
+	if err == nil && !backfill {
+		defer r.noteAnswer(sender, &status)
+	}
 	if sent.isAbandoned() {
 		return http.StatusServiceUnavailable, sendersFault{errUnread} // as it may be: a request can be sent behind a slow one
 	}
-	sender, err := r.tenants.SenderOf(req)
 	if err == nil && !backfill {
 		err = r.admitRate(w.Header(), sender, 0) // so that a flood is not even decoded
 	}

@@ -375,7 +375,7 @@ func (r *Router) mayHaveDeleted(ctx context.Context, shard int, from, through in
 	var store string
 	var recent deletion.Changes
 	err := r.leaders.To(shard).Attempt(ctx, &store, func(ctx context.Context) (err error) {
-		recent, err = deletion.Recent(ctx, r.leaders.Peers.Apart(store), shard, from, through)
+		recent, err = deletion.Recent(ctx, r.leaders.To(shard).At(store), shard, from, through)
 		return err
 	})
 	return err != nil || slices.ContainsFunc(series, func(s route.Series) bool { return recent.HasDeleted(samples.DigestOf(s.Labels)) })

@@ -264,7 +264,7 @@ func (r *Ruler) stands(speaksUntil *atomic.Pointer[time.Time], queued time.Time)
 		if next := speaksUntil.Load(); next != nil && now.After(*next) || !r.awake() || r.wokeAt.Load().After(queued) {
 			return false
 		}
-		horizon, _ := r.horizon(0)
+		horizon, _ := r.horizon()
 		return !isEnd || !horizon.IsZero() // The node may be cut off.
 	}
 }

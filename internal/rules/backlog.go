@@ -3,7 +3,6 @@ package rules
 import (
 	"errors"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -15,13 +14,8 @@ import (
 const (
 	// newsAge is how old the news that every shard takes writes may be while all is well.
 	newsAge = 3 * time.Second
-
-	// A sender doubles its pause after each failure: Prometheus up to 5 s, and vmagent up to a minute. So its next try may be
-	// as far off as its first. retrySlack covers its first pause, its jitter, and the seconds that it takes to notice an outage.
-	retrySlack                    = 10 * time.Second
-	leastRetryWait, mostRetryWait = 20 * time.Second, time.Minute + retrySlack
-	// mostWait bounds the wait for senders that are seen to be catching up.
-	mostWait = 10 * time.Minute
+	// mostTenantWaits bounds the tenants that have a wait of their own. All rules wait for the senders of any others.
+	mostTenantWaits = 256
 )
 
 var (
@@ -32,35 +26,30 @@ var (
 // A backlog is what senders hold back while the cluster cannot take writes. Rules must not read its
 // times until it is in, or they would take the want of samples for a fact.
 //
-// Only the cluster's own outage starts a wait. Its numbers are stamps.
+// Only the cluster's own outage starts a wait. A tenant whose senders are told to try again meanwhile, as when it is
+// over its rate, goes on with a wait of its own, so that it holds up no other tenant's rules. Its numbers are stamps.
 type backlog struct {
-	mu       sync.Mutex
-	from     int64 // where the backlog that is awaited begins, or 0 if none is
-	deadline int64 // when that wait ends in any case; afterwards, when it did
-	// began and ended are those of the last outage that was seen.
-	began, ended int64
-	senders      senders                   // as this node has seen them since then; nil unless a backlog is awaited
-	expected     int64                     // until then, some node expects more of it, whatever it sees meanwhile
-	watches      map[uint64]*rulespb.Watch // by a random number for each node's run, what it last made of its senders
-	watchedAt    int64
-	self         uint64
-	catchingUp   int64 // when some node's group was last seen to be catching up
+	wantsNews signal // that of the other nodes, to end a wait
+
+	mu           sync.Mutex
+	began, ended int64            // of the last outage that was seen
+	all          wait             // of all rules
+	tenants      map[string]*wait // since that outage
+	others       []string         // the other query nodes
+	askedFor     int64            // the last time for which wantsNews was sent
+	catchingUp   int64            // when some node's group was last seen to be catching up
 	dispute      dispute
 
 	writable time.Time // every shard is taken to have accepted writes until then
 	movedAt  time.Time // when that last changed
 }
 
-func (b *backlog) setWatch(until int64) {
-	b.watches[b.self] = &rulespb.Watch{Version: b.watches[b.self].GetVersion() + 1, Until: until}
-}
-
-// horizon is Ruler.horizon. During an outage it is the zero time, since no result could be stored. The offset does not
+// horizon is Ruler.horizonOf. During an outage it is the zero time, since no result could be stored. The offset does not
 // bring an evaluation forward, since it stands for senders that were late already. Stamps are ahead of the times of samples by lead.
-func (b *backlog) horizon(v *feed.View, now time.Time, lead, offset, lateWindow time.Duration) (time.Time, error) {
+func (b *backlog) horizon(v *feed.View, tenant string, now time.Time, lead, offset, lateWindow time.Duration) (time.Time, error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	from := b.awaited(v)
+	from := b.waitOf(v, tenant).from
 	writable := timeOf(v.Heard).Add(newsAge)
 	if v.Uptime.Through < v.Heard { // An outage has just ended, and the shards have yet to notice.
 		writable = timeOf(v.Uptime.Through)
@@ -89,22 +78,22 @@ func urgent(v *feed.View, lateWindow time.Duration) time.Time {
 	return timeOf(v.Seal).Add(lateWindow / 2)
 }
 
-// recovering reports whether groups may still be catching up after an outage.
-func (b *backlog) recovering(v *feed.View) bool {
+// recovering reports whether a tenant's groups may still be catching up after an outage.
+func (b *backlog) recovering(v *feed.View, tenant string) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.awaited(v) // The view may be the first with an outage.
-	return b.ended != 0 && v.Uptime.Through < max(b.deadline, b.catchingUp)+catchUpTime.Milliseconds()
+	w := b.waitOf(v, tenant) // The view may be the first with an outage.
+	return b.ended != 0 && v.Uptime.Through < max(w.deadline, b.catchingUp)+catchUpTime.Milliseconds()
 }
 
-// inFor returns for how long the backlog of the last outage has been in. That is 0 while it is awaited, and if there has been no outage.
-func (b *backlog) inFor(v *feed.View) time.Duration {
+// inFor returns for how long a tenant's backlog of the last outage has been in. That is 0 while it is awaited, and if there has been no outage.
+func (b *backlog) inFor(v *feed.View, tenant string) time.Duration {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.awaited(v) != 0 || b.ended == 0 {
-		return 0
+	if w := b.waitOf(v, tenant); w.from == 0 && b.ended != 0 {
+		return time.Duration(v.Uptime.Through-w.deadline) * time.Millisecond
 	}
-	return time.Duration(v.Uptime.Through-b.deadline) * time.Millisecond
+	return 0
 }
 
 // prolong notes that a group is still catching up, so that those which read it go on waiting for it.
@@ -114,116 +103,184 @@ func (b *backlog) prolong(v *feed.View) {
 	b.catchingUp = v.Uptime.Through
 }
 
-// awaited returns where the backlog begins, or 0 if it is in. The caller holds mu.
-func (b *backlog) awaited(v *feed.View) int64 {
-	u, now := v.Uptime, v.Uptime.Through
+// waitOf returns the wait that a tenant's rules go by, as of a view. The caller holds mu.
+func (b *backlog) waitOf(v *feed.View, tenant string) *wait {
+	b.advance(v)
+	if w := b.tenants[tenant]; w != nil && (w.from != 0 || b.all.from == 0) {
+		return w
+	}
+	return &b.all
+}
+
+// advance begins and ends the waits. The caller holds mu.
+func (b *backlog) advance(v *feed.View) {
+	u, now, all := v.Uptime, v.Uptime.Through, &b.all
 	b.dispute.observe(v)
 	if b.ended > now+clockTolerance.Milliseconds() { // The stores have restarted with their clocks set back.
-		b.from, b.ended, b.expected, b.watches = 0, 0, 0, nil
+		b.ended, b.all, b.tenants = 0, wait{}, nil
 	}
 	if u.Ended != 0 && u.Began >= b.ended {
-		switch {
-		case b.from != 0:
-			b.deadline += u.Ended - u.Began
-		case b.ended >= u.Since:
-			b.from, b.deadline = u.Began, u.Ended+mostWait.Milliseconds()
+		b.noteOutage(v)
+	}
+	if all.from != 0 {
+		switch at, over := b.isOver(all, now); {
+		case !over:
+			return
+		case b.dispute.enforce(): // A group that has just read the clock must not go on by that reading.
+			all.deadline = now + time.Second.Milliseconds()
+			all.retryBy = all.deadline
+			return
 		default:
-			b.from, b.deadline = u.Since, u.Ended+mostWait.Milliseconds()
-		}
-		for _, w := range b.watches {
-			b.expected = max(b.expected, w.Until)
-		}
-		b.self, b.watches = rand.Uint64(), map[uint64]*rulespb.Watch{}
-		// A node that has just started must watch the senders for a while, unless another tells it the outcome.
-		b.began, b.ended, b.senders, b.expected = u.Began, u.Ended, senders{}, max(b.expected, now+patience.Milliseconds())
-		if v.ClocksDoubted { // However long ago the outage was, they may still dispute the clocks.
-			b.deadline = max(b.deadline, now+patience.Milliseconds())
+			all.end(at)
 		}
 	}
-	if b.from == 0 {
-		return 0
+	for _, w := range b.tenants {
+		if w.from != 0 {
+			if at, over := b.isOver(w, now); over {
+				w.end(at)
+			}
+		}
 	}
-	if now != b.watchedAt { // It looks at every queue.
-		b.watchedAt = now
-		b.setWatch(b.senders.expected())
-	}
-	expected := max(u.Ended+b.retryWait(b.ended), b.expected)
-	for _, w := range b.watches {
-		expected = max(expected, w.Until)
-	}
+}
+
+func (b *backlog) noteOutage(v *feed.View) {
+	u, now, all := v.Uptime, v.Uptime.Through, &b.all
 	switch {
-	case now < min(b.deadline, expected):
-	case b.dispute.enforce(): // A group that has just read the clock must not go on by that reading.
-		b.deadline = now + time.Second.Milliseconds()
-		b.expected = b.deadline
+	case all.from != 0:
+		all.deadline += u.Ended - u.Began
+	case b.ended >= u.Since:
+		all.from, all.deadline, all.guessed = u.Began, u.Ended+mostWait.Milliseconds(), false
 	default:
-		b.end(now)
+		all.from, all.deadline, all.guessed = u.Since, u.Ended+mostWait.Milliseconds(), u.Since != u.Began
 	}
-	return b.from
+	if v.ClocksDoubted { // However long ago the outage was, the senders may still dispute the clocks.
+		all.deadline = max(all.deadline, now+patience.Milliseconds())
+	}
+	all.restart(now)
+	maps.DeleteFunc(b.tenants, func(_ string, w *wait) bool { return w.from == 0 })
+	for _, w := range b.tenants {
+		w.deadline = all.deadline
+		w.restart(now)
+	}
+	b.began, b.ended = u.Began, u.Ended
 }
 
-// retryWait is how long a sender may pause whose tries have failed until then. It may not have noticed a respite between two outages.
-func (b *backlog) retryWait(until int64) int64 {
-	return min(max(until-b.from+retrySlack.Milliseconds(), leastRetryWait.Milliseconds()), mostRetryWait.Milliseconds())
+// isOver reports whether a wait may end, and since when the backlog has then been in.
+func (b *backlog) isOver(w *wait, now int64) (since int64, over bool) {
+	switch due := w.dueBy(now, b.ended); {
+	case now >= w.deadline:
+		return now, true
+	case now < due:
+		return 0, false
+	case !w.heardSince(due, b.others):
+		if due > b.askedFor {
+			b.askedFor = due
+			b.wantsNews.send()
+		}
+		return 0, false
+	case w.vouchedAt != 0: // This node may have started long after.
+		return max(due, w.vouchedAt), true
+	}
+	return now, true
 }
 
-func (b *backlog) end(now int64) {
-	b.from, b.deadline, b.senders, b.watches = 0, min(b.deadline, now), nil, nil
+// waitFor returns the wait of a tenant's own, and begins one for a backlog since from unless that is 0. The caller holds mu.
+func (b *backlog) waitFor(tenant string, from int64) *wait {
+	if w := b.tenants[tenant]; w != nil {
+		return w
+	}
+	if tenant == "" || from == 0 || len(b.tenants) >= mostTenantWaits {
+		return &b.all
+	}
+	w := &wait{from: from, deadline: b.ended + mostWait.Milliseconds()}
+	if w.restart(b.ended); b.all.from != 0 {
+		w.deadline = b.all.deadline
+	}
+	if b.tenants == nil {
+		b.tenants = map[string]*wait{}
+	}
+	b.tenants[tenant] = w
+	return w
 }
 
-// note prolongs the wait if a delivery shows a sender that is catching up, or that must try again.
+// note prolongs the waits if a delivery shows a sender that is catching up, or that must try again.
 func (b *backlog) note(d ingest.Delivery, now int64, lateWindow time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.from != 0 && d.PutOff {
-		b.expected = max(b.expected, now+b.retryWait(now))
+	if d.PutOff {
+		if w := b.waitFor(d.Tenant, b.all.from); w.from != 0 {
+			w.putOff(now)
+		}
 		return
 	}
-	if b.from == 0 || d.Newest < b.from-patience.Milliseconds() {
-		return
+	b.all.note(d, now, b.began, b.ended, lateWindow)
+	if w := b.tenants[d.Tenant]; w != nil {
+		w.note(d, now, b.began, b.ended, lateWindow)
 	}
-	if d.Newest >= now-jitter.Milliseconds() {
-		b.senders.noteFresh(d)
-		return
+}
+
+// watch takes in which other query nodes there are, and when any node last turned a sender away for a cause of the cluster's.
+// It reports whether this node expects nothing more, as of the view.
+func (b *backlog) watch(v *feed.View, others []string, turnedAway int64) (quiet bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.others = others
+	if v.Uptime.Ended != 0 && v.Uptime.Began >= b.ended {
+		b.advance(v)
 	}
-	// One that has just come back, with the start of its backlog, has yet to show its pace. A large
-	// sender always has queues that are seen for the first time, so no other first sight counts.
-	// It may just as well be a sender that is always late, so it gets no more than the late window.
-	var firstBy int64
-	if wait := b.retryWait(b.ended); now < b.ended+wait && d.Oldest <= b.began+min((b.ended-b.began)/2, wait) {
-		firstBy = min(now+wait*3/4, b.ended+lateWindow.Milliseconds())
+	if b.all.from != 0 && turnedAway > b.ended {
+		b.all.putOff(turnedAway)
 	}
-	b.setWatch(max(b.watches[b.self].GetUntil(), b.senders.note(d, now, firstBy)))
+	expects := b.all.expects()
+	for _, w := range b.tenants {
+		expects = max(expects, w.expects())
+	}
+	return expects <= v.Uptime.Through
 }
 
 // news returns what the node tells the others.
 func (b *backlog) news() *rulespb.Backlog {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.from != 0 {
-		return &rulespb.Backlog{Expected: b.expected, Watches: maps.Clone(b.watches), Dispute: b.dispute.news()}
+	news := b.all.news(b.ended)
+	news.LastOutage, news.CatchingUp, news.Dispute, news.Tenants = b.ended, b.catchingUp, b.dispute.news(), map[string]*rulespb.Backlog{}
+	for tenant, w := range b.tenants {
+		news.Tenants[tenant] = w.news(b.ended)
 	}
-	return &rulespb.Backlog{OutageEnded: b.ended, WaitEnded: b.deadline, CatchingUp: b.catchingUp, Dispute: b.dispute.news()}
+	return news
 }
 
-// follow takes in another node's news, since each sees only the senders that write through it.
-func (b *backlog) follow(v *feed.View, news *rulespb.Backlog) {
+// follow takes in the news that another node was asked for at some time.
+func (b *backlog) follow(v *feed.View, node string, news *rulespb.Backlog, askedAt int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	now := v.Uptime.Through
 	b.dispute.observe(v)
 	b.dispute.follow(news.GetDispute())
-	most := v.Uptime.Through + (mostRetryWait + 2*patience).Milliseconds()
-	b.expected = max(b.expected, min(news.GetExpected(), most))
-	b.catchingUp = min(max(b.catchingUp, news.GetCatchingUp()), v.Uptime.Through)
-	if b.awaited(v) == 0 {
+	b.catchingUp = min(max(b.catchingUp, news.GetCatchingUp()), now)
+	b.advance(v)
+	// A node that has yet to hear of the outage watches no sender. One from before cluster version 5 does not say after which outage it waits.
+	if seen := max(news.GetLastOutage(), news.GetOutageEnded()); b.ended == 0 || seen <= b.began && (seen != 0 || news.GetExpected() == 0) {
 		return
 	}
-	for id, w := range news.GetWatches() {
-		if id != b.self && w.Version > b.watches[id].GetVersion() {
-			b.watches[id] = &rulespb.Watch{Version: w.Version, Until: min(w.Until, most)}
-		}
+	b.all.follow(node, news, askedAt, now)
+	for tenant, theirs := range news.Tenants {
+		b.waitFor(tenant, theirs.GetFrom())
 	}
-	if news.GetOutageEnded() > v.Uptime.Began && !b.dispute.enforce() {
-		b.end(min(v.Uptime.Through, news.GetWaitEnded()))
+	for tenant, w := range b.tenants {
+		w.follow(node, news.Tenants[tenant], askedAt, now)
+	}
+	b.advance(v)
+}
+
+// noteQuiet notes that a node has expected nothing more at some time.
+func (b *backlog) noteQuiet(node string, at int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.ended != 0 {
+		b.all.hear(node, at)
+	}
+	for _, w := range b.tenants {
+		w.hear(node, at)
 	}
 }

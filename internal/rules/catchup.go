@@ -53,12 +53,12 @@ func (g *group) feedsAlerts() bool { return g.ruler.ruleSet().FeedsAlerts(g.spec
 func (g *group) recovering(now time.Time) bool {
 	v := g.ruler.cluster.View()
 	_, lead := g.ruler.present()
-	return g.ruler.backlog.recovering(v) || now.Sub(g.due) > leastHole || now.Add(lead).Sub(timeOf(v.Uptime.Through)) > slack/2
+	return g.ruler.backlog.recovering(v, g.spec.Tenant) || now.Sub(g.due) > leastHole || now.Add(lead).Sub(timeOf(v.Uptime.Through)) > slack/2
 }
 
 // cutoff returns when the group's time for catching up after the last outage ran out. It is zero if that has yet to happen, or if the group feeds no alerts.
 func (g *group) cutoff() time.Time {
-	inFor := g.ruler.backlog.inFor(g.ruler.cluster.View())
+	inFor := g.ruler.backlog.inFor(g.ruler.cluster.View(), g.spec.Tenant)
 	if inFor <= giveUpAfter || !g.feedsAlerts() {
 		return time.Time{}
 	}

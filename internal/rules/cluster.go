@@ -32,6 +32,9 @@ type cluster interface {
 	Readiness() error
 	View() *feed.View
 	Settings() settings.Settings
+	LastTurnedAway() int64
+	SetQuiet(stamp int64)
+	QuietAt(node string) int64
 
 	// of returns the cluster for the next four as a tenant sees it. If the cluster has tenants, they fail without that.
 	of(tenant string) cluster

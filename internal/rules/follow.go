@@ -207,6 +207,12 @@ func (r *Ruler) isUpToDate() bool {
 	return heard && f.loaded.Load() == f.latest.Load() && (f.agreed.Load() || !r.sharesRecord())
 }
 
+// isUnconfirmed reports whether the node's requests for the record keep failing, though the cluster takes writes.
+func (r *Ruler) isUnconfirmed() bool {
+	f := r.follower
+	return r.mustAsk() && time.Since(f.asked.Load().began) > deadAfter && time.Since(*f.sureAt.Load()) > deadAfter
+}
+
 // confirms reports whether a group's evaluations wait for news of the record. A node that goes on failing to get that must make them in the end.
 func (r *Ruler) confirms(s *rulefile.Group) bool {
 	return (s.Stored || r.sharesRecord()) && time.Since(*r.follower.sureAt.Load()) < slack

@@ -59,7 +59,7 @@ func (g *group) setHole(h hole) {
 func (g *group) skipTo(next time.Time, bridged bool, why string) {
 	h, old := hole{g.due.UnixMilli(), next.UnixMilli(), g.recipe(), bridged}, g.ruler.holeOf(g.spec.ID)
 	// A group that is merely slow misses some evaluations for good, as in Prometheus. It is taken to be so if it misses more after a hole.
-	fromOutage := g.outOfTime() || !old.open() && g.ruler.backlog.recovering(g.ruler.cluster.View())
+	fromOutage := g.outOfTime() || !old.open() && g.ruler.backlog.recovering(g.ruler.cluster.View(), g.spec.Tenant)
 	if !bridged || old.To == h.From || fromOutage {
 		if old.open() {
 			h.From, h.Recipe = min(h.From, old.From), old.Recipe

@@ -64,7 +64,7 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	ready := r.cluster.Readiness() == nil
 	lacks := r.awaitsRecord(true) || r.ruleSet().LacksAny()
 	reply := &rulespb.Hello{
-		Ready: ready, Lacks: lacks, Backlog: r.backlog.news(), Sightings: r.sightings.news(),
+		Ready: ready, Lacks: lacks, Unconfirmed: r.isUnconfirmed(), Backlog: r.backlog.news(), Sightings: r.sightings.news(),
 		Progress: map[uint64]*rulespb.Progress{}, Holes: map[uint64]*rulespb.Hole{},
 	}
 	for _, problem := range r.ownProblems() {
@@ -81,8 +81,25 @@ func (r *Ruler) serveHello(_ context.Context, request []byte) ([]byte, error) {
 	for id, a := range r.groups {
 		reply.Progress[id] = a.group.shown.Load().progress
 	}
+	reply.Relayed = r.progressOn(known.Unheard)
 	r.mu.Unlock()
 	return wire.Marshal(reply), nil
+}
+
+// progressOn returns how far some other nodes have got. A node that cannot hear a group's owner leaves the group
+// to the best node that it does hear, and its readers must still wait for it. The caller holds mu.
+func (r *Ruler) progressOn(nodes []string) map[uint64]*rulespb.Progress {
+	furthest := map[uint64]*rulespb.Progress{}
+	for name, m := range r.members {
+		if m.alive() && slices.Contains(nodes, name) {
+			for id, p := range m.Progress {
+				if !p.GetGuess() && p.GetDue() > furthest[id].GetDue() {
+					furthest[id] = p
+				}
+			}
+		}
+	}
+	return furthest
 }
 
 const longestRequest = 64 << 10
@@ -100,14 +117,21 @@ func decodeRequest(request []byte, into any) error {
 func (r *Ruler) greet(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, helloPeriod)
 	defer cancel()
-	names := r.cluster.others()
+	names, v := r.cluster.others(), r.cluster.View()
+	if r.backlog.watch(v, names, r.cluster.LastTurnedAway()) {
+		r.cluster.SetQuiet(v.Uptime.Through)
+	}
+	unheard := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return time.Since(r.members[name].heard) < deadAfter/2 })
 	heard := make([]member, len(names))
 	var calls sync.WaitGroup
 	for i, name := range names {
 		m := &heard[i]
 		*m = r.members[name] // Only this goroutine changes the map.
+		if v.Uptime.Ended != 0 { // The stores may hear a node that this one does not.
+			r.backlog.noteQuiet(name, min(r.cluster.QuietAt(name), v.Uptime.Through))
+		}
 		calls.Go(func() {
-			request, reply := wire.Marshal(&rulespb.Hello{Version: m.GetVersion()}), new(rulespb.Hello)
+			request, reply := wire.Marshal(&rulespb.Hello{Version: m.GetVersion(), Unheard: unheard}), new(rulespb.Hello)
 			if b, err := r.cluster.call(ctx, name, methodHello, request); err != nil || wire.Unmarshal(b, reply) != nil {
 				return
 			}
@@ -115,7 +139,7 @@ func (r *Ruler) greet(ctx context.Context) {
 				reply.Ids = m.GetIds()
 			}
 			*m = member{reply, time.Now()}
-			r.backlog.follow(r.cluster.View(), reply.Backlog)
+			r.backlog.follow(r.cluster.View(), name, reply.Backlog, v.Uptime.Through)
 		})
 	}
 	calls.Wait()
@@ -136,10 +160,11 @@ func (r *Ruler) live() map[string]member {
 
 // assign starts, changes and stops groups, so that this node runs those that it owns.
 func (r *Ruler) assign(ctx context.Context) {
-	ready := r.cluster.Readiness() == nil
+	ready, unconfirmed := r.cluster.Readiness() == nil, r.isUnconfirmed()
 	now, _ := r.cluster.Clocks()
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.unconfirmed = unconfirmed
 	live, oldest := r.live(), now
 	superseded := r.isSuperseded(live)
 	r.noteProgress(live)
@@ -210,7 +235,7 @@ func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 	resumed := g.shown.Load().progress.Resumed
 	var standby bool
 	for name, m := range live {
-		standby = standby || m.GetProgress()[id].GetResumed() && (rank(id, name) < rank(id, r.config.Name) || !resumed)
+		standby = standby || m.GetProgress()[id].GetResumed() && (r.bid(id).beats(m.bid(id, name)) || !resumed)
 	}
 	g.standby.Store(standby)
 	if deputy := r.owner(id, live, false); deputy != "" {
@@ -219,6 +244,23 @@ func (r *Ruler) compare(g *group, id uint64, live map[string]member) {
 		g.holders.Store(lackingAmong(live))
 	}
 }
+
+// A bid is a node's for a group. One that cannot ask for the record would hold the group up, so it comes after all that can.
+type bid struct {
+	unconfirmed bool
+	rank        uint64
+}
+
+func (c bid) beats(other bid) bool {
+	if c.unconfirmed != other.unconfirmed {
+		return other.unconfirmed
+	}
+	return c.rank > other.rank
+}
+
+func (r *Ruler) bid(id uint64) bid { return bid{r.unconfirmed, rank(id, r.config.Name)} }
+
+func (m member) bid(id uint64, name string) bid { return bid{m.GetUnconfirmed(), rank(id, name)} }
 
 // rank orders the nodes for a group.
 func rank(id uint64, name string) uint64 {
@@ -243,6 +285,9 @@ func (r *Ruler) noteProgress(live map[string]member) {
 		for id, p := range m.Progress {
 			note(id, p)
 		}
+		for id, p := range m.Relayed {
+			note(id, p)
+		}
 		for id, h := range m.Holes {
 			r.noteHole(id, hole{h.From, h.To, h.Recipe, h.Bridged})
 		}
@@ -260,17 +305,13 @@ func (r *Ruler) noteProgress(live map[string]member) {
 
 // owner returns the node that should evaluate a group, or "" if none can. It counts this node if self is set.
 func (r *Ruler) owner(id uint64, live map[string]member, self bool) (owner string) {
-	consider := func(name string) {
-		if owner == "" || rank(id, name) > rank(id, owner) {
-			owner = name
-		}
-	}
+	var best bid
 	if self {
-		consider(r.config.Name)
+		owner, best = r.config.Name, r.bid(id)
 	}
 	for name, m := range live {
-		if m.takes(id) {
-			consider(name)
+		if c := m.bid(id, name); m.takes(id) && (owner == "" || c.beats(best)) {
+			owner, best = name, c
 		}
 	}
 	return owner
@@ -288,7 +329,7 @@ func (r *Ruler) formerOwner(s *rulefile.Group, live map[string]member) string {
 func (r *Ruler) isThird(id uint64, live map[string]member) bool {
 	var above int
 	for name, m := range live {
-		if m.takes(id) && rank(id, name) > rank(id, r.config.Name) {
+		if m.takes(id) && m.bid(id, name).beats(r.bid(id)) {
 			above++
 		}
 	}

@@ -246,7 +246,7 @@ func (g *group) dropEnded(ctx context.Context, some alerts, m mark, since time.T
 
 // resultFits reports whether an evaluation may be made now, and there is room for a rule's result in it, which it then reserves.
 func (g *group) resultFits(ctx context.Context, r *rule) bool {
-	if horizon, _ := g.ruler.horizon(g.offset); g.due.After(horizon) {
+	if horizon, _ := g.ruler.horizonOf(g.spec.Tenant, g.offset); g.due.After(horizon) {
 		return false
 	}
 	if now, _ := g.ruler.cluster.Clocks(); g.due.After(now) {

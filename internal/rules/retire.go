@@ -44,7 +44,7 @@ func (r *Ruler) retireEndings(ctx context.Context) {
 	waiting := map[record.Ending]*retirement{}
 	for sleep.For(ctx, helloPeriod) {
 		now, _ := r.cluster.Clocks()
-		if horizon, _ := r.horizon(0); horizon.Before(now) || r.sharesRecord() && !r.follower.agreed.Load() {
+		if horizon, _ := r.horizon(); horizon.Before(now) || r.sharesRecord() && !r.follower.agreed.Load() {
 			continue
 		}
 		if inForce := r.follower.inForce.Load(); inForce != last {

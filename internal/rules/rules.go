@@ -20,6 +20,7 @@
 //	stored.go    the groups that are loaded by the API
 //	members.go   which node evaluates each group, and how far it has got
 //	backlog.go   how far rules may go, during and after an outage
+//	wait.go      when the wait for the senders' backlog ends
 //	senders.go   which senders are catching up
 //	dispute.go   the time of rules while all senders are far behind the clocks
 //	group.go     a group on its node, and when it is due
@@ -156,6 +157,8 @@ type Ruler struct {
 	groups  map[uint64]*assignment
 	reached map[uint64]standing // by group, as last heard from any node that had it
 	holes   map[uint64]hole     // by group, until the seal has passed them
+
+	unconfirmed bool // isUnconfirmed, as of the last assignment
 }
 
 type metrics struct {
@@ -226,7 +229,7 @@ func start(config Config, c cluster) *Ruler {
 		files:  rulefile.NewLoader(rulefile.Config{Patterns: config.Files, Root: config.root, HasTenants: config.HasTenants, SoleTenant: config.SoleTenant, Pool: config.Pool, Parser: config.Parser, Logger: config.Logger}),
 		groups: map[uint64]*assignment{}, reached: map[uint64]standing{}, holes: map[uint64]hole{},
 	}
-	r.cluster = disputedCluster{c, &r.backlog.dispute}
+	r.cluster, r.backlog.wantsNews, r.backlog.others = disputedCluster{c, &r.backlog.dispute}, r.reassign, c.others()
 	r.metrics.failures.WithLabelValues("", "") // so that the metric exists before any failure
 	var ctx context.Context
 	ctx, r.stop = context.WithCancel(context.Background())
@@ -266,7 +269,7 @@ func (r *Ruler) run(ctx context.Context) {
 // keepTime notices when the node has stood still. It waits for no file or peer, since those must not stop the groups.
 func (r *Ruler) keepTime(ctx context.Context) {
 	for waited := false; ctx.Err() == nil; {
-		horizon, why := r.horizon(0) // so that a wait ends on time even if no group is due
+		horizon, why := r.horizon() // so that a wait ends on time even if no group is due
 		if horizon.IsZero() || !r.awake() || r.isUpToDate() {
 			r.follower.sureAt.Store(new(time.Now()))
 		}
@@ -294,10 +297,13 @@ func (r *Ruler) intervalOf(s *rulefile.Group) time.Duration {
 
 func (r *Ruler) ruleSet() *rulefile.Set { return r.loaded.Load() }
 
-// horizon returns the latest evaluation that a group with some query offset may make, and why it may not make a later one.
-func (r *Ruler) horizon(offset time.Duration) (time.Time, error) {
+// horizon is horizonOf for all tenants that have no wait of their own, and no offset.
+func (r *Ruler) horizon() (time.Time, error) { return r.horizonOf("", 0) }
+
+// horizonOf returns the latest evaluation that a tenant's group with some query offset may make, and why it may not make a later one.
+func (r *Ruler) horizonOf(tenant string, offset time.Duration) (time.Time, error) {
 	now, lead := r.present()
-	return r.backlog.horizon(r.cluster.View(), now, lead, offset, r.cluster.Settings().LateWindow)
+	return r.backlog.horizon(r.cluster.View(), tenant, now, lead, offset, r.cluster.Settings().LateWindow)
 }
 
 // present returns the time that rules go by, and how far the shards' stamps are ahead of it. After
@@ -317,9 +323,13 @@ func (r *Ruler) goesBySenders() bool {
 
 // delivered takes note of a request that a sender has made to this node.
 func (r *Ruler) delivered(d ingest.Delivery) {
-	r.backlog.dispute.note(d.Newest)
+	if !d.PutOff {
+		r.backlog.dispute.note(d.Newest)
+	}
 	now, lead := r.present()
-	r.sightings.note(d, now)
+	if !d.PutOff {
+		r.sightings.note(d, now)
+	}
 	d.Oldest, d.Newest = d.Oldest+lead.Milliseconds(), d.Newest+lead.Milliseconds()
 	r.backlog.note(d, now.Add(lead).UnixMilli(), r.cluster.Settings().LateWindow)
 }

@@ -513,7 +513,7 @@ func TestASlightlyLateSenderDoesNotProlongTheLeastWait(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.send(sender{name: "late", lag: lag})
 			began := w.watch(sender{}, "a")
-			w.loseQuorum(12 * time.Second)
+			w.loseQuorum(9 * time.Second)
 			time.Sleep(leastRetryWait + 5*time.Second)
 			w.requireUndisturbed(began)
 		})

@@ -29,7 +29,7 @@ type standing struct {
 // horizon returns the latest evaluation that the group may make, and why it may not make a later one.
 func (g *group) horizon(now time.Time) (time.Time, error) {
 	r := g.ruler
-	horizon, why := r.horizon(g.offset)
+	horizon, why := r.horizonOf(g.spec.Tenant, g.offset)
 	if !horizon.IsZero() && r.mayBeOutdated(g.spec, now.Sub(g.due)) {
 		return time.Time{}, errUnconfirmed
 	}

@@ -29,7 +29,7 @@ func (g *group) step(ctx context.Context) (wait time.Duration) {
 	g.setOffset(g.ruler.offsetOf(g.spec))
 	g.version = g.ruler.cluster.Settings().ClusterVersion
 	if now, _ := g.ruler.cluster.Clocks(); !now.Before(g.due) && g.ruler.confirms(g.spec) {
-		if horizon, _ := g.ruler.horizon(g.offset); !g.due.After(horizon) {
+		if horizon, _ := g.ruler.horizonOf(g.spec.Tenant, g.offset); !g.due.After(horizon) {
 			g.ruler.askSince(ctx, time.Now().Add(g.due.Sub(now)))
 		}
 	}

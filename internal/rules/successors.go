@@ -96,7 +96,7 @@ func (r *Ruler) tryAll(ctx context.Context, candidates []rulefile.Placed, set se
 // try returns those of some series that a rule gives now. Its alerts may be in any state.
 func (g *group) try(ctx context.Context, r *rule, set seriesSet) (seriesSet, error) {
 	now, _ := g.ruler.cluster.Clocks()
-	if horizon, why := g.ruler.horizon(g.offset); horizon.Before(now) {
+	if horizon, why := g.ruler.horizonOf(g.spec.Tenant, g.offset); horizon.Before(now) {
 		return nil, why
 	}
 	e := &evaluation{group: g, at: now}

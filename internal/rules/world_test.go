@@ -75,6 +75,9 @@ type world struct {
 	back      atomic.Int64 // how far the wall clocks have been set back
 	unheard   atomic.Bool  // the query nodes have yet to hear from some shard, and are not ready
 
+	turnedAway atomic.Int64 // when a sender last got 503 for a cause of the cluster's
+
+	quiet   sync.Map // by node, as it has told the stores
 	removed sync.Map // the nodes that the topology lacks, and that another has replaced
 
 	linksMu    sync.Mutex
@@ -91,6 +94,9 @@ type world struct {
 	before       func(node string, samples promql.Vector) error // is called before each write, and may fail it
 	panics       func(query string) bool
 	split        bool                 // query nodes cannot reach each other
+	apart        map[[2]string]bool   // the first cannot call the second
+	helloLag     time.Duration        // the most that the answer to a call between query nodes is late
+	noRecordFor  string               // a node whose requests for the record get no answer
 	lagsAt       int64                // if set, a read without a quorum sees nothing later
 	readLag      time.Duration        // a query that is not strong misses what rules have recorded within so long
 	recordedAt   map[string]time.Time // by series and time, while readLag is set
@@ -140,8 +146,11 @@ type sender struct {
 	backoff time.Duration // it tries again only so long after an outage
 	doubles bool          // instead it pauses as vmagent does: for 2 s, and twice as long after each failure, up to a minute
 	putOff  bool          // its first request after an outage gets 503, as that of an HA standby which would take over
-	rate    float64       // the most samples that it delivers in a tick
-	queues  int           // how many its requests come from in turn, as if it had so many targets and scraped them less often
+	through string        // the only node that it writes through, if any
+	tenant  string
+	waves   int     // if set, it has so many series, whose values rise and fall
+	rate    float64 // the most samples that it delivers in a tick
+	queues  int     // how many its requests come from in turn, as if it had so many targets and scraped them less often
 
 	next, retryAt time.Time
 	pause         time.Duration // its last, while it fails
@@ -158,7 +167,7 @@ func inWorld(t *testing.T, test func(w *world)) {
 			engine: promql.NewEngine(promql.EngineOpts{MaxSamples: 1e6, Timeout: time.Minute, Parser: worldParser}),
 			rulers: map[string]*Ruler{}, series: map[string]*promql.Series{}, validUntil: map[string]time.Time{}, fired: map[string]int{},
 			pausedTill: map[string]time.Time{}, cut: map[string]*feed.View{},
-			recordedAt: map[string]time.Time{}, writable: time.Now().UnixMilli(),
+			apart: map[[2]string]bool{}, recordedAt: map[string]time.Time{}, writable: time.Now().UnixMilli(),
 		}
 		w.atV3.Store(*atV3)
 		w.tick()
@@ -226,14 +235,14 @@ func (w *world) tick() {
 		w.writable = v.Heard
 	}
 	for _, s := range w.senders {
-		switch out := w.noQuorum || len(w.rulers) == 0; {
+		switch out := w.noQuorum || len(w.rulers) == 0 || s.through != "" && (w.rulers[s.through] == nil || !w.answers(s.through)); {
 		case out && !s.doubles:
 			s.retryAt = now.Add(s.backoff)
 		case now.Before(s.retryAt):
 		case out:
 			s.backOff()
 		case s.putOff && s.pause > 0:
-			w.report(s, ingest.Delivery{Oldest: s.next.UnixMilli(), Newest: s.next.UnixMilli(), PutOff: true})
+			w.report(s, ingest.Delivery{PutOff: true})
 			s.putOff = false
 			s.backOff()
 		default:
@@ -253,7 +262,13 @@ func (s *sender) backOff() {
 func (w *world) deliver(s *sender, most int) {
 	oldest := s.next
 	for ; most > 0 && time.Since(s.next) >= s.lag+s.behind; most-- {
-		_ = w.store(promql.Sample{Metric: labels.FromStrings("__name__", s.name), T: s.next.UnixMilli(), F: 1}) // A sender drops what is refused.
+		for of := range max(s.waves, 1) {
+			sample := promql.Sample{Metric: withTenant(labels.FromStrings("__name__", s.name), s.tenant), T: s.next.UnixMilli(), F: 1}
+			if s.waves > 0 { // Sums of these are exact.
+				sample.Metric, sample.F = labels.FromStrings("__name__", s.name, "of", fmt.Sprint(of)), math.Round(256*math.Sin(float64(s.next.Unix())/float64(17+5*of)))/256
+			}
+			_ = w.store(sample) // A sender drops what is refused.
+		}
 		s.next = s.next.Add(time.Second)
 	}
 	if s.next.After(oldest) {
@@ -263,8 +278,9 @@ func (w *world) deliver(s *sender, most int) {
 
 // report tells a node of a request, from the sender's next queue.
 func (w *world) report(s *sender, d ingest.Delivery) {
-	if nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(w.rulers)), func(name string) bool { return !w.answers(name) }); len(nodes) > 0 {
+	if nodes := slices.DeleteFunc(slices.Sorted(maps.Keys(w.rulers)), func(name string) bool { return !w.answers(name) || name != cmp.Or(s.through, name) }); len(nodes) > 0 {
 		s.requests++
+		d.Tenant = s.tenant
 		d.Queue = xxhash.Sum64String(fmt.Sprint(s.name, "/", s.requests%max(s.queues, 1)))
 		w.rulers[nodes[d.Queue%uint64(len(nodes))]].delivered(d)
 	}
@@ -506,6 +522,21 @@ func (n fakeNode) Clocks() (earlier, later time.Time) {
 	return n.wall(), time.Now()
 }
 
+func (n fakeNode) LastTurnedAway() int64 { return n.turnedAway.Load() }
+
+func (n fakeNode) SetQuiet(stamp int64) { n.quiet.Store(n.name, stamp) }
+
+func (n fakeNode) QuietAt(name string) int64 {
+	if !n.answers(n.name) {
+		return 0
+	}
+	if n.ruler(name) == nil || !n.answers(name) {
+		return math.MaxInt64
+	}
+	stamp, _ := n.quiet.LoadOrStore(name, int64(0))
+	return stamp.(int64)
+}
+
 func (n fakeNode) Wall() time.Time { return n.wall() }
 
 func (n fakeNode) Readiness() error {
@@ -666,7 +697,12 @@ func (n fakeNode) selected(mint, maxt int64, selector labels.Selector) promql.Ma
 	return matrix
 }
 
-func (n fakeNode) callRuleStore(_ context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
+func (n fakeNode) callRuleStore(ctx context.Context, request *rulestore.Request) (*rulestore.Reply, error) {
+	var lost bool
+	if n.set(func() { lost = n.noRecordFor == n.name }); lost {
+		sleep.For(ctx, 5*time.Second)
+		return nil, errNoQuorum
+	}
 	if err := n.vouch(0, true); err != nil {
 		return nil, err
 	}
@@ -687,9 +723,14 @@ func (n fakeNode) others() []string {
 
 func (n fakeNode) call(ctx context.Context, name, method string, request []byte) ([]byte, error) {
 	reaches := n.run()
-	n.set(func() { reaches = reaches && !n.split })
+	var lag time.Duration
+	n.set(func() { reaches, lag = reaches && !n.split && !n.apart[[2]string{n.name, name}], n.helloLag })
 	if r := n.ruler(name); r != nil && reaches && n.answers(name) {
-		return r.handlers()[method](ctx, request)
+		reply, err := r.handlers()[method](ctx, request)
+		if lag > 0 && !sleep.For(ctx, time.Duration(xxhash.Sum64String(fmt.Sprint(n.name, name, time.Now().UnixMilli()))%uint64(lag))) {
+			return nil, ctx.Err()
+		}
+		return reply, err
 	}
 	return nil, errors.New("it is down")
 }

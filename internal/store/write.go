@@ -13,6 +13,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/ha"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/table"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
@@ -63,7 +64,10 @@ func (n *Node) handleWrite(ctx context.Context, request []byte) ([]byte, error) 
 }
 
 // relayed are the methods that a follower passes on. Others may be for stores alone.
-var relayed = []string{table.MethodAsk, write.MethodCommit, write.MethodLocate, write.MethodKnown, write.MethodLeads, ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete}
+var relayed = []string{
+	table.MethodAsk, write.MethodCommit, write.MethodLocate, write.MethodKnown, write.MethodLeads, write.MethodSettings, write.MethodDueCut, rulestore.Method,
+	ha.MethodRule, ha.MethodSweep, ha.MethodProbe, deletion.MethodSurvey, deletion.MethodDelete, deletion.MethodRecent,
+}
 
 func (n *Node) handleRelay(ctx context.Context, request []byte) ([]byte, error) {
 	d := wire.NewDecoder(request)

@@ -48,7 +48,7 @@ func (r Refusals) LapsedSince(stamp int64, metric Mark) bool {
 
 // Recent returns a shard's Changes. They have, in order, all series that it has deleted between two
 // stamps, and maybe others. It fails if the replica does not know them all.
-func Recent(ctx context.Context, holder *transport.Peer, shard int, from, through int64) (Changes, error) {
+func Recent(ctx context.Context, holder transport.Caller, shard int, from, through int64) (Changes, error) {
 	var e wire.Encoder
 	e.Int(shard)
 	e.Varint(from)

@@ -17,6 +17,11 @@ type Call struct {
 	id   uint64
 }
 
+// A Caller is a Peer, or some way round a bad link to one.
+type Caller interface {
+	Call(ctx context.Context, method string, request []byte) ([]byte, error)
+}
+
 // Call sends a request and waits for its reply. The request must not change afterwards.
 func (p *Peer) Call(ctx context.Context, method string, request []byte) (reply []byte, err error) {
 	ended := make(chan struct{})

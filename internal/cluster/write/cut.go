@@ -24,7 +24,7 @@ func (c DueCut) Encode() []byte {
 }
 
 // AskDueCut calls MethodDueCut.
-func AskDueCut(ctx context.Context, store *transport.Peer) (DueCut, error) {
+func AskDueCut(ctx context.Context, store transport.Caller) (DueCut, error) {
 	var m retentionpb.DueCut
 	reply, err := store.Call(ctx, MethodDueCut, nil)
 	if err == nil {

@@ -188,7 +188,7 @@ func Applied(ctx context.Context, holder *transport.Peer, shard int, index uint6
 // ProposeSettings asks the leader of the deciding shard to commit s, and returns
 // the settings in force after that entry. They are s only if no other proposal
 // had taken that version, or a higher one.
-func ProposeSettings(ctx context.Context, leader *transport.Peer, s settings.Settings) (settings.Settings, error) {
+func ProposeSettings(ctx context.Context, leader transport.Caller, s settings.Settings) (settings.Settings, error) {
 	var e wire.Encoder
 	s.Encode(&e)
 	reply, err := leader.Call(ctx, MethodSettings, e.B)

@@ -35,11 +35,12 @@ func (c *Client) cutDue(ctx context.Context, w *feed.Watcher) error {
 		c.logger.Warn("a retention filter names a replica label, which filters do not see in HA senders' series, so another is added for those: see `fanout settings`")
 		return c.Grant(ctx, w, settings.Wish{})
 	}
-	name, err := c.leaders.To(settings.DecidingShard).Seek(ctx, "")
+	deciding := c.leaders.To(settings.DecidingShard)
+	name, err := deciding.Seek(ctx, "")
 	if err != nil {
 		return err
 	}
-	due, err := write.AskDueCut(ctx, c.leaders.Peers.Apart(name))
+	due, err := write.AskDueCut(ctx, deciding.At(name))
 	if err != nil || due.Horizons == "" || due.SettingsVersion != heard.Version {
 		return err
 	}

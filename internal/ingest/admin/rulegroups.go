@@ -19,7 +19,7 @@ func (c *Client) CallRuleStore(ctx context.Context, request *rulestore.Request) 
 	l, reply := c.leaders.To(settings.DecidingShard), new(rulestore.Reply)
 	for name := ""; ; {
 		err := l.Attempt(ctx, &name, func(ctx context.Context) error {
-			body, err := c.leaders.Peers.Apart(name).Call(ctx, rulestore.Method, wire.Marshal(request))
+			body, err := sendToRuleStore(ctx, l.At(name), request)
 			if err = cmp.Or(err, wire.Unmarshal(body, reply)); err != nil {
 				return err
 			}
@@ -32,4 +32,15 @@ func (c *Client) CallRuleStore(ctx context.Context, request *rulestore.Request) 
 			return nil, failure.New(failure.Unavailable, "the shard that keeps the rule groups has not answered, so try again: %v", err)
 		}
 	}
+}
+
+// sendToRuleStore sends the edit of a group only once, since a late copy would undo later edits. A read first shows which link works.
+func sendToRuleStore(ctx context.Context, way leader.Way, request *rulestore.Request) ([]byte, error) {
+	if request.GetEdit().GetGroup() == nil {
+		return way.Call(ctx, rulestore.Method, wire.Marshal(request))
+	}
+	if _, err := way.Call(ctx, rulestore.Method, nil); err != nil {
+		return nil, err
+	}
+	return way.CallOnce(ctx, rulestore.Method, wire.Marshal(request))
 }

@@ -224,7 +224,7 @@ func (c *Client) proposeSettings(ctx context.Context, s settings.Settings) (deci
 		var name string
 		if name, err = deciding.Seek(ctx, ""); err == nil {
 			attempt, cancel := context.WithTimeout(ctx, proposalTimeout)
-			decided, err = write.ProposeSettings(attempt, c.leaders.Peers.Apart(name), s)
+			decided, err = write.ProposeSettings(attempt, deciding.At(name), s)
 			cancel()
 		}
 		if err == nil {

@@ -33,8 +33,11 @@ type Hello struct {
 	Holes         map[uint64]*Hole       `protobuf:"bytes,5,rep,name=holes,proto3" json:"holes,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Backlog       *Backlog               `protobuf:"bytes,6,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	Sightings     *Sightings             `protobuf:"bytes,7,opt,name=sightings,proto3" json:"sightings,omitempty"`
-	Problems      []string               `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"` // why its alerts reach nobody
-	Lacks         bool                   `protobuf:"varint,9,opt,name=lacks,proto3" json:"lacks,omitempty"`      // it may have groups that it cannot load, and so takes offers of copies
+	Problems      []string               `protobuf:"bytes,8,rep,name=problems,proto3" json:"problems,omitempty"`                                                                             // why its alerts reach nobody
+	Lacks         bool                   `protobuf:"varint,9,opt,name=lacks,proto3" json:"lacks,omitempty"`                                                                                  // it may have groups that it cannot load, and so takes offers of copies
+	Unconfirmed   bool                   `protobuf:"varint,240,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`                                                                    // it cannot ask for the record, so it evaluates only what no other node can
+	Unheard       []string               `protobuf:"bytes,241,rep,name=unheard,proto3" json:"unheard,omitempty"`                                                                             // in a request, the nodes that the caller has not heard lately
+	Relayed       map[uint64]*Progress   `protobuf:"bytes,242,rep,name=relayed,proto3" json:"relayed,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // in the reply, the furthest progress of those
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -130,6 +133,27 @@ func (x *Hello) GetLacks() bool {
 		return x.Lacks
 	}
 	return false
+}
+
+func (x *Hello) GetUnconfirmed() bool {
+	if x != nil {
+		return x.Unconfirmed
+	}
+	return false
+}
+
+func (x *Hello) GetUnheard() []string {
+	if x != nil {
+		return x.Unheard
+	}
+	return nil
+}
+
+func (x *Hello) GetRelayed() map[uint64]*Progress {
+	if x != nil {
+		return x.Relayed
+	}
+	return nil
 }
 
 // Progress is how far a node has got with a group.
@@ -277,10 +301,15 @@ type Backlog struct {
 	Expected int64             `protobuf:"varint,1,opt,name=expected,proto3" json:"expected,omitempty"`
 	Watches  map[uint64]*Watch `protobuf:"bytes,2,rep,name=watches,proto3" json:"watches,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by a random number for each node's run
 	// These are set afterwards.
-	OutageEnded   int64    `protobuf:"varint,3,opt,name=outage_ended,json=outageEnded,proto3" json:"outage_ended,omitempty"`
-	WaitEnded     int64    `protobuf:"varint,4,opt,name=wait_ended,json=waitEnded,proto3" json:"wait_ended,omitempty"`
-	CatchingUp    int64    `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"` // when some node's group was last seen to be catching up
-	Dispute       *Dispute `protobuf:"bytes,6,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	OutageEnded int64    `protobuf:"varint,3,opt,name=outage_ended,json=outageEnded,proto3" json:"outage_ended,omitempty"`
+	WaitEnded   int64    `protobuf:"varint,4,opt,name=wait_ended,json=waitEnded,proto3" json:"wait_ended,omitempty"`
+	CatchingUp  int64    `protobuf:"varint,5,opt,name=catching_up,json=catchingUp,proto3" json:"catching_up,omitempty"` // when some node's group was last seen to be catching up
+	Dispute     *Dispute `protobuf:"bytes,6,opt,name=dispute,proto3" json:"dispute,omitempty"`
+	// Nodes from before cluster version 5 send none of these, and do without them.
+	LastOutage    int64               `protobuf:"varint,240,opt,name=last_outage,json=lastOutage,proto3" json:"last_outage,omitempty"`                                                  // when the last that it has seen ended
+	From          int64               `protobuf:"varint,241,opt,name=from,proto3" json:"from,omitempty"`                                                                                // where the backlog begins, while it waits
+	RetryBy       int64               `protobuf:"varint,242,opt,name=retry_by,json=retryBy,proto3" json:"retry_by,omitempty"`                                                           // until then a sender that was told to try again may pause
+	Tenants       map[string]*Backlog `protobuf:"bytes,243,rep,name=tenants,proto3" json:"tenants,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the waits that tenants have of their own
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,6 +382,34 @@ func (x *Backlog) GetCatchingUp() int64 {
 func (x *Backlog) GetDispute() *Dispute {
 	if x != nil {
 		return x.Dispute
+	}
+	return nil
+}
+
+func (x *Backlog) GetLastOutage() int64 {
+	if x != nil {
+		return x.LastOutage
+	}
+	return 0
+}
+
+func (x *Backlog) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *Backlog) GetRetryBy() int64 {
+	if x != nil {
+		return x.RetryBy
+	}
+	return 0
+}
+
+func (x *Backlog) GetTenants() map[string]*Backlog {
+	if x != nil {
+		return x.Tenants
 	}
 	return nil
 }
@@ -536,7 +593,7 @@ var File_internal_rules_rulespb_hello_proto protoreflect.FileDescriptor
 
 const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/rules/rulespb/hello.proto\x12\ffanout.rules\"\xfb\x03\n" +
+	"\"internal/rules/rulespb/hello.proto\x12\ffanout.rules\"\xca\x05\n" +
 	"\x05Hello\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x06R\aversion\x12\x14\n" +
 	"\x05ready\x18\x02 \x01(\bR\x05ready\x12\x10\n" +
@@ -546,14 +603,20 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\abacklog\x18\x06 \x01(\v2\x15.fanout.rules.BacklogR\abacklog\x125\n" +
 	"\tsightings\x18\a \x01(\v2\x17.fanout.rules.SightingsR\tsightings\x12\x1a\n" +
 	"\bproblems\x18\b \x03(\tR\bproblems\x12\x14\n" +
-	"\x05lacks\x18\t \x01(\bR\x05lacks\x1aS\n" +
+	"\x05lacks\x18\t \x01(\bR\x05lacks\x12!\n" +
+	"\vunconfirmed\x18\xf0\x01 \x01(\bR\vunconfirmed\x12\x19\n" +
+	"\aunheard\x18\xf1\x01 \x03(\tR\aunheard\x12;\n" +
+	"\arelayed\x18\xf2\x01 \x03(\v2 .fanout.rules.Hello.RelayedEntryR\arelayed\x1aS\n" +
 	"\rProgressEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
 	"\x05value\x18\x02 \x01(\v2\x16.fanout.rules.ProgressR\x05value:\x028\x01\x1aL\n" +
 	"\n" +
 	"HolesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12(\n" +
-	"\x05value\x18\x02 \x01(\v2\x12.fanout.rules.HoleR\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\v2\x12.fanout.rules.HoleR\x05value:\x028\x01\x1aR\n" +
+	"\fRelayedEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.fanout.rules.ProgressR\x05value:\x028\x01\"r\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12\x14\n" +
@@ -563,7 +626,7 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +
 	"\x06recipe\x18\x03 \x01(\x06R\x06recipe\x12\x18\n" +
-	"\abridged\x18\x04 \x01(\bR\abridged\"\xc8\x02\n" +
+	"\abridged\x18\x04 \x01(\bR\abridged\"\xad\x04\n" +
 	"\aBacklog\x12\x1a\n" +
 	"\bexpected\x18\x01 \x01(\x03R\bexpected\x12<\n" +
 	"\awatches\x18\x02 \x03(\v2\".fanout.rules.Backlog.WatchesEntryR\awatches\x12!\n" +
@@ -572,10 +635,18 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"wait_ended\x18\x04 \x01(\x03R\twaitEnded\x12\x1f\n" +
 	"\vcatching_up\x18\x05 \x01(\x03R\n" +
 	"catchingUp\x12/\n" +
-	"\adispute\x18\x06 \x01(\v2\x15.fanout.rules.DisputeR\adispute\x1aO\n" +
+	"\adispute\x18\x06 \x01(\v2\x15.fanout.rules.DisputeR\adispute\x12 \n" +
+	"\vlast_outage\x18\xf0\x01 \x01(\x03R\n" +
+	"lastOutage\x12\x13\n" +
+	"\x04from\x18\xf1\x01 \x01(\x03R\x04from\x12\x1a\n" +
+	"\bretry_by\x18\xf2\x01 \x01(\x03R\aretryBy\x12=\n" +
+	"\atenants\x18\xf3\x01 \x03(\v2\".fanout.rules.Backlog.TenantsEntryR\atenants\x1aO\n" +
 	"\fWatchesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.fanout.rules.WatchR\x05value:\x028\x01\"h\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.fanout.rules.WatchR\x05value:\x028\x01\x1aQ\n" +
+	"\fTenantsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.fanout.rules.BacklogR\x05value:\x028\x01\"h\n" +
 	"\aDispute\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
@@ -601,7 +672,7 @@ func file_internal_rules_rulespb_hello_proto_rawDescGZIP() []byte {
 	return file_internal_rules_rulespb_hello_proto_rawDescData
 }
 
-var file_internal_rules_rulespb_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_rules_rulespb_hello_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_rules_rulespb_hello_proto_goTypes = []any{
 	(*Hello)(nil),     // 0: fanout.rules.Hello
 	(*Progress)(nil),  // 1: fanout.rules.Progress
@@ -612,23 +683,29 @@ var file_internal_rules_rulespb_hello_proto_goTypes = []any{
 	(*Sightings)(nil), // 6: fanout.rules.Sightings
 	nil,               // 7: fanout.rules.Hello.ProgressEntry
 	nil,               // 8: fanout.rules.Hello.HolesEntry
-	nil,               // 9: fanout.rules.Backlog.WatchesEntry
+	nil,               // 9: fanout.rules.Hello.RelayedEntry
+	nil,               // 10: fanout.rules.Backlog.WatchesEntry
+	nil,               // 11: fanout.rules.Backlog.TenantsEntry
 }
 var file_internal_rules_rulespb_hello_proto_depIdxs = []int32{
-	7, // 0: fanout.rules.Hello.progress:type_name -> fanout.rules.Hello.ProgressEntry
-	8, // 1: fanout.rules.Hello.holes:type_name -> fanout.rules.Hello.HolesEntry
-	3, // 2: fanout.rules.Hello.backlog:type_name -> fanout.rules.Backlog
-	6, // 3: fanout.rules.Hello.sightings:type_name -> fanout.rules.Sightings
-	9, // 4: fanout.rules.Backlog.watches:type_name -> fanout.rules.Backlog.WatchesEntry
-	4, // 5: fanout.rules.Backlog.dispute:type_name -> fanout.rules.Dispute
-	1, // 6: fanout.rules.Hello.ProgressEntry.value:type_name -> fanout.rules.Progress
-	2, // 7: fanout.rules.Hello.HolesEntry.value:type_name -> fanout.rules.Hole
-	5, // 8: fanout.rules.Backlog.WatchesEntry.value:type_name -> fanout.rules.Watch
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	7,  // 0: fanout.rules.Hello.progress:type_name -> fanout.rules.Hello.ProgressEntry
+	8,  // 1: fanout.rules.Hello.holes:type_name -> fanout.rules.Hello.HolesEntry
+	3,  // 2: fanout.rules.Hello.backlog:type_name -> fanout.rules.Backlog
+	6,  // 3: fanout.rules.Hello.sightings:type_name -> fanout.rules.Sightings
+	9,  // 4: fanout.rules.Hello.relayed:type_name -> fanout.rules.Hello.RelayedEntry
+	10, // 5: fanout.rules.Backlog.watches:type_name -> fanout.rules.Backlog.WatchesEntry
+	4,  // 6: fanout.rules.Backlog.dispute:type_name -> fanout.rules.Dispute
+	11, // 7: fanout.rules.Backlog.tenants:type_name -> fanout.rules.Backlog.TenantsEntry
+	1,  // 8: fanout.rules.Hello.ProgressEntry.value:type_name -> fanout.rules.Progress
+	2,  // 9: fanout.rules.Hello.HolesEntry.value:type_name -> fanout.rules.Hole
+	1,  // 10: fanout.rules.Hello.RelayedEntry.value:type_name -> fanout.rules.Progress
+	5,  // 11: fanout.rules.Backlog.WatchesEntry.value:type_name -> fanout.rules.Watch
+	3,  // 12: fanout.rules.Backlog.TenantsEntry.value:type_name -> fanout.rules.Backlog
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_rules_rulespb_hello_proto_init() }
@@ -642,7 +719,7 @@ func file_internal_rules_rulespb_hello_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rules_rulespb_hello_proto_rawDesc), len(file_internal_rules_rulespb_hello_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
