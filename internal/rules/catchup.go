@@ -20,6 +20,8 @@ const (
 	giveUpAfter, timeToSkip = 6 * time.Minute, 3 * time.Minute
 	// sealMargin is how far ahead of the seal an evaluation should begin, so that the stores still take its results.
 	sealMargin = 2 * deadAfter
+	// sealSpread is how far some shard's seal may be past the one that all are known to have. A result within that would be stored in part.
+	sealSpread = deadAfter
 )
 
 // A pace is a group's allowance for being later than slack.
@@ -29,6 +31,7 @@ type pace struct {
 	farWork  time.Duration // spent on evaluations that were due longAgo, since it was last on time
 	waitedAt time.Time     // when it last waited for a source to catch up
 	loggedAt time.Time     // when it last logged a skip
+	makesUp  bool          // it was long without an owner, as its sources may have been, and has not been on time since
 }
 
 func (g *group) allowCatchUp() { g.pace.until, g.pace.from = time.Now().Add(catchUpTime), g.due }
@@ -73,6 +76,9 @@ func (g *group) outOfTime() bool { return g.due.Before(g.cutoff()) }
 func (g *group) awaitedUntil(now time.Time) time.Time {
 	switch cutoff := g.cutoff(); {
 	case !g.recovering(now):
+		if g.pace.makesUp && time.Since(g.placedAt) < catchUpTime {
+			return now.Add(-deadAfter)
+		}
 		return time.Time{}
 	case cutoff.IsZero(), g.due.After(cutoff) && now.Sub(g.due) > leastHole: // The latter is late for another cause than the outage.
 		return now.Add(-deadAfter)
@@ -104,7 +110,7 @@ func (g *group) skip(ctx context.Context, now time.Time) bool {
 // oldestUseful returns the time before which evaluations are left out.
 func (g *group) oldestUseful(now time.Time) time.Time {
 	oldest := now.Add(-max(slack, g.interval))
-	sealed := timeOf(g.ruler.cluster.View().Seal).Add(g.offset)
+	sealed := timeOf(g.ruler.cluster.View().Seal).Add(g.offset + sealSpread)
 	if g.mayCatchUp(now, oldest) {
 		useful := sealed
 		if g.pace.farWork > catchUpTime || now.Sub(g.due) > longestOutage || g.due.Before(sealed) {

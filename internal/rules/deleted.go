@@ -80,20 +80,16 @@ func (g *group) withoutDeleted(ctx context.Context, set seriesSet) (_ seriesSet,
 // lastSamples visits those of some series that clients can read, each with the time of its last sample. It
 // looks from some time before the last samples that are known.
 func (r *Ruler) lastSamples(ctx context.Context, tenant string, set seriesSet, back time.Duration, until time.Time, visit func(key string, last int64)) error {
-	names, from := map[string]bool{}, until
+	from, anyPublic := until, false
 	for _, s := range set {
 		if !s.isState() {
-			names[regexp.QuoteMeta(s.labels.Get(model.MetricNameLabel))], from = true, earliest(from, timeOf(s.last))
+			from, anyPublic = earliest(from, timeOf(s.last)), true
 		}
 	}
-	if len(names) == 0 {
+	if !anyPublic {
 		return nil
 	}
-	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(slices.Sorted(maps.Keys(names)), "|"))}
-	if name := set.sharedValue(labels.AlertName); name != "" {
-		selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, name))
-	}
-	return r.read(ctx, tenant, from.Add(-back), until, true, selector, func(s promql.Series) {
+	return r.read(ctx, tenant, from.Add(-back), until, true, set.selector(), func(s promql.Series) {
 		var last int64
 		if n := len(s.Floats); n > 0 {
 			last = s.Floats[n-1].T
@@ -105,6 +101,21 @@ func (r *Ruler) lastSamples(ctx context.Context, tenant string, set seriesSet, b
 			visit(key, last)
 		}
 	})
+}
+
+// selector selects the public series of the set, and maybe others.
+func (set seriesSet) selector() []*labels.Matcher {
+	names := map[string]bool{}
+	for _, s := range set {
+		if !s.isState() {
+			names[regexp.QuoteMeta(s.labels.Get(model.MetricNameLabel))] = true
+		}
+	}
+	selector := []*labels.Matcher{labels.MustNewMatcher(labels.MatchRegexp, model.MetricNameLabel, strings.Join(slices.Sorted(maps.Keys(names)), "|"))}
+	if name := set.sharedValue(labels.AlertName); name != "" {
+		selector = append(selector, labels.MustNewMatcher(labels.MatchEqual, labels.AlertName, name))
+	}
+	return selector
 }
 
 // sharedValue returns the value that a label has in all the series, or "".

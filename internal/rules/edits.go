@@ -67,8 +67,58 @@ func (g *group) wasBegunBeforeAnEdit(at time.Time) bool {
 	if g.history.GetRevised() == g.history.GetBegan() || !at.Before(g.ruler.timeOfStamp(g.history.Revised)) {
 		return false
 	}
+	if !at.After(g.madeBefore.until) {
+		return true
+	}
 	hasResult := func(set seriesSet) bool { return len(set.before(at.Add(-g.offset))) < len(set) }
 	return hasResult(g.orphans.public()) || slices.ContainsFunc(g.rules, func(r *rule) bool { return r.at.Before(at) && hasResult(r.series) })
+}
+
+// A madeBefore says until which evaluation a group's rules from before some revision have left results or marks.
+type madeBefore struct {
+	revised int64
+	until   time.Time
+}
+
+// findMadeBefore is for a late group that owes evaluations from before its last edit. Its marks may have gone back with
+// a shard that was restored, while other shards have what its earlier rules recorded for those times.
+func (g *group) findMadeBefore(ctx context.Context) (unreachable error) {
+	revised := g.ruler.timeOfStamp(g.history.GetRevised())
+	if g.madeBefore.revised == g.history.GetRevised() || g.history.GetRevised() == g.history.GetBegan() || !g.due.Before(revised) {
+		return nil
+	}
+	var until time.Time
+	replaced, keys := g.orphans.public(), map[string]bool{wholeGroup: true}
+	for _, r := range g.rules {
+		if keys[r.key], keys[r.formerKey] = true, true; r.alerting == nil && g.due.Before(g.ruler.timeOfStamp(r.history.GetDefined())) {
+			replaced.add(r.series)
+		}
+	}
+	note := func(s promql.Series, offset time.Duration) {
+		if points := withoutStale(s.Floats); len(points) > 0 {
+			until = latest(until, timeOf(points[len(points)-1].T).Add(offset))
+		}
+		if len(s.Histograms) > 0 {
+			until = latest(until, timeOf(s.Histograms[len(s.Histograms)-1].T).Add(offset))
+		}
+	}
+	err := g.ruler.read(ctx, g.spec.Tenant, g.due, revised, true, g.stateSelector(markParts), func(s promql.Series) {
+		if !keys[s.Metric.Get(ruleLabel)] {
+			note(s, 0)
+		}
+	})
+	if err == nil && len(replaced) > 0 {
+		err = g.ruler.read(ctx, g.spec.Tenant, g.due.Add(-g.offset), revised.Add(-g.offset), true, replaced.selector(), func(s promql.Series) {
+			if replaced.has(string(s.Metric.Bytes(nil))) {
+				note(s, g.offset)
+			}
+		})
+	}
+	if outOfReach(err) {
+		return err
+	}
+	g.madeBefore = madeBefore{g.history.Revised, until}
+	return nil
 }
 
 // definitionSamples say which alerting rules are in force at an evaluation that the cluster's record does not cover, as under cluster version 3.

@@ -43,7 +43,12 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	g, began := e.group, time.Now()
 	madeBefore := slices.DeleteFunc(slices.Clone(g.rules), func(r *rule) bool { return !r.resumed || !r.at.Equal(e.at) })
 	for _, r := range g.rules {
-		r.inForce = g.inForceAt(r, e.at)
+		r.inForce, r.stuck = g.inForceAt(r, e.at), nil
+	}
+	if e.hurry {
+		if err := g.findMadeBefore(ctx); e.stopsAt(err) {
+			return err
+		}
 	}
 	begun := g.wasBegunBeforeAnEdit(e.at)
 	var stopped atomic.Bool
@@ -71,6 +76,7 @@ func (e *evaluation) run(ctx context.Context) (unreachable error) {
 	if ctx.Err() != nil { // Whatever the rules' errors say, the next owner must make this evaluation.
 		return ctx.Err()
 	}
+	e.setAsideStuck(ctx)
 	if slices.Contains(errs, errReplaced) {
 		unreachable = errReplaced
 	} else if i := slices.IndexFunc(errs, outOfReach); i >= 0 {
@@ -230,10 +236,17 @@ func (e *evaluation) compute(ctx context.Context, r *rule) (result promql.Vector
 		if e.hurry {
 			wait = 0
 		}
+		if why := r.setAside.Load(); why != nil {
+			return nil, *why
+		}
 		vector, account, err := e.queryWith(ctx, r.text.TreeBytes, text, at, query.Options{Rule: true, Strong: r.selects, NoStore: !r.selects, Linger: wait})
+		if isStuck(err) {
+			r.stuck = err
+		}
 		if err != nil {
 			return nil, err
 		}
+		r.readAt = e.at
 		if err := g.memory.admit(r, r.footprint.ofResult(vector)); err != nil {
 			account.Close() // Others may be waiting for the memory.
 			return nil, err

@@ -362,7 +362,7 @@ func (r *Ruler) noteWaiting(inForce *record.Record, problem error) {
 		f.waitsFor = time.Now()
 	}
 	for _, h := range waiting {
-		why := "is not in force, since other query nodes have another text or name for it, or a rule may have moved between it and a refused file: give them all the same, good files"
+		why := "is not in force, since other query nodes have another text or name for it or for a file whose results it reads, or a rule may have moved between it and a refused file: give them all the same, good files"
 		if h.Gone {
 			why = "is gone, but stays in force until a file that came with its removal is in force too"
 		}

@@ -59,20 +59,22 @@ type group struct {
 	assignedAt  time.Time // when this node was given the group
 	oldestState time.Time // what was stored before then does not count
 
-	departed reading // the furthest of any rule that has left
+	departed   reading // the furthest of any rule that has left
+	madeBefore madeBefore
 
 	phase phase
 	pace  pace
 	jump  jump // zero unless the phase is clockBehind
 
-	outdated    bool      // another node may have evaluated it since this one did, so it must be resumed
-	repeats     int       // of the evaluation at due
-	failedFills int       // in a row, though the cluster was in reach
-	resumeBy    time.Time // after that, a failure to resume is taken to be some rule's own; zero unless it fails
-	placedAt    time.Time // when it was first resumed
-	workedAt    time.Time // when it was last resumed or evaluated
-	heldAt      time.Time // when hold last repeated its alerts
-	last        cost      // of the last evaluation
+	outdated    bool          // another node may have evaluated it since this one did, so it must be resumed
+	repeats     int           // of the evaluation at due
+	failedFills int           // in a row, though the cluster was in reach
+	resumeBy    time.Time     // after that, a failure to resume is taken to be some rule's own; zero unless it fails
+	placedAt    time.Time     // when it was first resumed
+	workedAt    time.Time     // when it was last resumed or evaluated
+	heldAt      time.Time     // when hold last repeated its alerts
+	last        cost          // of the last evaluation
+	work        time.Duration // what that took once it had its turn, here or on another node; 0 if that is not known
 }
 
 // A cost is when an evaluation began, and what it took.

@@ -111,7 +111,7 @@ func (g *group) waitForClock(ctx context.Context, now, horizon time.Time, why er
 	} else {
 		g.holdBut(ctx, why, rules)
 	}
-	if len(rules) > 0 && (g.outdated || !g.resumed()) && g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) }) != nil {
+	if len(rules) > 0 && (g.outdated || !g.resumed()) && g.ruler.lanes.resuming.do(ctx, func() error { return g.resume(ctx) }) != nil {
 		rules = nil
 	}
 	g.beginMeanwhile(ctx, rules, latest(now.Add(g.offset-trusted), now.Add(-g.interval)))
@@ -223,7 +223,7 @@ func (g *group) withNothingAhead(ctx context.Context, rules []*rule) []*rule {
 	}
 	looked := func(r *rule) bool { return r.lookedAt.After(g.jump.foundAt) }
 	if others := slices.DeleteFunc(slices.Clone(rules), looked); len(others) > 0 {
-		_ = g.ruler.catchingUp.do(ctx, func() error { return errors.Join(g.each(others, look)...) }) // They look again at the next step.
+		_ = g.ruler.lanes.of(g.work).do(ctx, func() error { return errors.Join(g.each(others, look)...) }) // They look again at the next step.
 	}
 	return slices.DeleteFunc(rules, func(r *rule) bool { return !looked(r) || r.samplesAhead })
 }

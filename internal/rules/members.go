@@ -126,7 +126,7 @@ func (r *Ruler) greet(ctx context.Context) {
 	var calls sync.WaitGroup
 	for i, name := range names {
 		m := &heard[i]
-		*m = r.members[name] // Only this goroutine changes the map.
+		*m = r.members[name]     // Only this goroutine changes the map.
 		if v.Uptime.Ended != 0 { // The stores may hear a node that this one does not.
 			r.backlog.noteQuiet(name, min(r.cluster.QuietAt(name), v.Uptime.Through))
 		}
@@ -339,6 +339,8 @@ func (r *Ruler) isThird(id uint64, live map[string]member) bool {
 // startGroup begins to evaluate a group. The caller holds mu.
 func (r *Ruler) startGroup(ctx context.Context, s *rulefile.Group, live map[string]member) *assignment {
 	g := newGroup(r, s, r.reached[s.ID].due)
+	g.work = r.reached[s.ID].work
+	g.show()
 	r.compare(g, s.ID, live)
 	owned, stop := context.WithCancel(ctx)
 	r.running.Go(func() {

@@ -45,7 +45,7 @@ func (g *group) resume(ctx context.Context) error {
 		if next := g.dueFollowing(whole.at, whole.interval); !g.placed() || next.After(g.due) {
 			g.due = next
 		}
-		if whole.left && !g.placed() && g.history.Succeeds { // Another group may have stood in for it.
+		if whole.left && !g.placed() { // Its readers have gone on without it, and another group may have stood in for it.
 			g.due = latest(g.due, g.firstDue())
 		}
 		g.stored = whole.at
@@ -56,7 +56,7 @@ func (g *group) resume(ctx context.Context) error {
 		if former := g.history.GetFormer(); former != nil { // It reads no sample time again that it has read under another name.
 			g.noteDeparted(reading{g.ruler.timeOfStamp(former.Ended), g.ruler.remnantOf(former).offset})
 		}
-		g.placedAt = time.Now()
+		g.placedAt, g.pace.makesUp = time.Now(), g.assignedAt.Sub(g.due) > handover
 	}
 	departures := g.departures(ctx, marks)
 	errs := g.each(g.rules, func(r *rule) error { return g.load(ctx, r, marks, departures, now.Add(clockTolerance), true) })

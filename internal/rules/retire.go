@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/common/model"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/fanoutdb/fanout/internal/base/sleep"
@@ -229,9 +230,25 @@ func (g *group) end(ctx context.Context, set seriesSet, at time.Time) error {
 		return err
 	} // After any other error, the series end with the lookback.
 	at = latest(at, timeOf(r.cluster.View().Seal).Add(handover))
-	if _, err := r.record(ctx, g.spec.Tenant, public.staleMarkers(at)); outOfReach(err) {
+	if _, err := r.record(ctx, g.spec.Tenant, public.staleMarkers(latest(at, r.unreadFrom(g.spec.Tenant, public)))); outOfReach(err) {
 		return err
 	}
 	_, err = r.record(ctx, g.spec.Tenant, set.state().staleMarkers(at))
 	return err
+}
+
+// unreadFrom returns a sample time that no rule which may read some series will have reached when a write
+// that begins now has ended. An earlier stale marker would undo what such a rule has recorded.
+func (r *Ruler) unreadFrom(tenant string, set seriesSet) (from time.Time) {
+	now, _ := r.cluster.Clocks()
+	metrics := map[string]bool{}
+	for _, s := range set {
+		metrics[s.labels.Get(model.MetricNameLabel)] = true
+	}
+	for metric := range metrics {
+		for _, reader := range r.ruleSet().ReadersOf(tenant, metric) {
+			from = latest(from, now.Add(deadAfter-r.offsetOf(reader)))
+		}
+	}
+	return from
 }

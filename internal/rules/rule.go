@@ -49,6 +49,10 @@ type rule struct {
 	marked    labels.Labels          // the series of its last mark
 	leftCopy  leftCopy
 
+	readAt   time.Time             // the last evaluation whose query was answered
+	stuck    error                 // why that of this one was not, if its data is out of reach
+	setAside atomic.Pointer[error] // see reach.go
+
 	restsUntil  time.Time                  // its state could not be taken over, and is not read again before then
 	speaksUntil *atomic.Pointer[time.Time] // is set once another node or group may have it; see stands
 

@@ -30,6 +30,7 @@
 //	sources.go   waiting for the groups that it reads
 //	circle.go    groups that record from each other
 //	catchup.go   how late it may be, and when it skips
+//	lanes.go     where it queues while it is late
 //	rule.go      a rule, and what its group knows of it
 //	series.go    the series that it has written, and their stale markers
 //	evaluate.go  one evaluation
@@ -119,8 +120,6 @@ type Config struct {
 const (
 	// maxQueries bounds the rules that a node evaluates at once.
 	maxQueries = 1024
-	// maxCatchingUp bounds the groups that it takes over, or evaluates for a time long past, at once.
-	maxCatchingUp = 32
 	// clockTolerance is how far apart two clocks may be before that counts as a jump.
 	clockTolerance = 5 * time.Second
 	// flushTime ends before another node takes the groups over, so nothing older follows what that one tells Alertmanager.
@@ -129,24 +128,25 @@ const (
 
 // A Ruler evaluates one query node's share of the groups.
 type Ruler struct {
-	config              Config
-	cluster             cluster
-	notifier            notify.Notifier
-	metrics             metrics
-	queries, catchingUp semaphore
-	filling, trials     semaphore
-	planning            *weighted.Weighted // see turnToPlan
-	kept                *budget.Account    // what all groups keep between evaluations
-	refusals            atomic.Uint64      // how often that had no room
-	backlog             backlog
-	sightings           sightings
-	copies              *alertcopy.Store
-	seenAt, wokeAt      atomic.Pointer[time.Time]    // see awake
-	loaded              atomic.Pointer[rulefile.Set] // changes only under mu
-	files               *rulefile.Loader             // only reload uses it
-	follower            *follower
-	reassign            signal    // for run
-	startedAt           time.Time // only run uses it; zero once the node has been ready
+	config          Config
+	cluster         cluster
+	notifier        notify.Notifier
+	metrics         metrics
+	queries         semaphore
+	lanes           lanes
+	filling, trials semaphore
+	planning        *weighted.Weighted // see turnToPlan
+	kept            *budget.Account    // what all groups keep between evaluations
+	refusals        atomic.Uint64      // how often that had no room
+	backlog         backlog
+	sightings       sightings
+	copies          *alertcopy.Store
+	seenAt, wokeAt  atomic.Pointer[time.Time]    // see awake
+	loaded          atomic.Pointer[rulefile.Set] // changes only under mu
+	files           *rulefile.Loader             // only reload uses it
+	follower        *follower
+	reassign        signal    // for run
+	startedAt       time.Time // only run uses it; zero once the node has been ready
 
 	stop    context.CancelFunc
 	running sync.WaitGroup
@@ -222,7 +222,7 @@ func (r *Ruler) handlers() map[string]func(context.Context, []byte) ([]byte, err
 func start(config Config, c cluster) *Ruler {
 	r := &Ruler{
 		config: config, metrics: newMetrics(config.Registerer),
-		queries: make(semaphore, maxQueries), catchingUp: make(semaphore, maxCatchingUp), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
+		queries: make(semaphore, maxQueries), lanes: newLanes(), filling: make(semaphore, maxFilling), trials: make(semaphore, maxTrials),
 		planning: weighted.NewWeighted(config.Pool.Size() / planShare),
 		kept:     config.Pool.Lasting().WithQuota(config.Pool.Size() / keptShare),
 		copies:   alertcopy.Open(config.Dir, config.Pool, config.Logger), follower: newFollower(), reassign: make(signal, 1), startedAt: time.Now(),

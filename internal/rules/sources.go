@@ -22,8 +22,9 @@ var (
 
 // A standing is how far a group has got, on the node that has got furthest with it. It is zero if that is not known.
 type standing struct {
-	due  time.Time // its next evaluation
-	slow bool      // its last took longer than readers wait
+	due  time.Time     // its next evaluation
+	slow bool          // its last took longer than readers wait
+	work time.Duration // see group
 }
 
 // horizon returns the latest evaluation that the group may make, and why it may not make a later one.
@@ -87,5 +88,5 @@ func (s standing) with(p *rulespb.Progress) standing {
 	if p.Guess || timeOf(p.Due).Before(s.due) {
 		return s
 	}
-	return standing{timeOf(p.Due), p.Slow}
+	return standing{timeOf(p.Due), p.Slow, time.Duration(p.WorkMillis) * time.Millisecond}
 }

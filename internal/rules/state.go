@@ -184,7 +184,11 @@ func (g *group) member(r *rule, a *alert, at time.Time) promql.Sample {
 // memberSeries returns that of an alert or a recorded series. Each rule's members are a job of their own,
 // so the limits on series stop a storm before it takes the room of other rules' state.
 func (g *group) memberSeries(r *rule, own labels.Labels, others ...string) labels.Labels {
-	others = append(others, model.JobLabel, fmt.Sprintf("rule %x/%s", g.spec.ID, r.key))
+	job := rulestate.JobLabel
+	if g.version < version.V5 { // Then it takes a key of placement.
+		job = model.JobLabel
+	}
+	others = append(others, job, fmt.Sprintf("rule %x/%s", g.spec.ID, r.key))
 	return g.stateSeries(r.key, memberPart, append(others, seriesLabel, rulestate.Encode(own.Map()))...)
 }
 

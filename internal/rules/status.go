@@ -97,7 +97,7 @@ type snapshot struct {
 }
 
 func (g *group) show() {
-	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack}
+	p := &rulespb.Progress{Due: g.due.UnixMilli(), Resumed: g.resumed(), Guess: !g.placed(), Slow: g.last.took > slack, WorkMillis: g.work.Milliseconds()}
 	g.shown.Store(&snapshot{spec: g.spec, interval: g.interval, rules: g.rules, phase: g.phase, progress: p, cost: g.last})
 }
 

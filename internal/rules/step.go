@@ -79,7 +79,7 @@ func (g *group) enter(ctx context.Context, p phase, s situation) (wait time.Dura
 // tryToResume reads the state, and goes straight on if that leaves the same evaluation due. A group
 // whose state stays out of reach in part goes on too, so that one rule cannot hold up the others.
 func (g *group) tryToResume(ctx context.Context, s situation) (wait time.Duration) {
-	err := g.ruler.catchingUp.do(ctx, func() error { return g.resume(ctx) })
+	err := g.ruler.lanes.resuming.do(ctx, func() error { return g.resume(ctx) })
 	if err == nil || !s.mayEvaluate() {
 		g.resumeBy = time.Time{}
 	} else if g.resumeBy.IsZero() {
@@ -129,13 +129,16 @@ func (g *group) attempt(ctx context.Context) (wait time.Duration) {
 	now, _ := g.ruler.cluster.Clocks()
 	began := time.Now()
 	e := &evaluation{group: g, at: g.due, insist: g.repeats < maxRepeats, hurry: g.phase == catchingUp}
-	err := e.inTurn(ctx, func() error { return e.run(ctx) })
+	err := e.inTurn(ctx, func() error {
+		defer func(began time.Time) { g.work = max(time.Since(began), time.Millisecond) }(time.Now())
+		return e.run(ctx)
+	})
 	g.last, g.workedAt = cost{now, time.Since(began), e.release()}, time.Now()
 	g.ruler.metrics.cpu.Add(g.last.cpuSeconds)
 	if now.Sub(g.due) > longAgo {
 		g.pace.farWork += g.last.took
 	} else if !e.hurry {
-		g.pace.farWork = 0
+		g.pace.farWork, g.pace.makesUp = 0, false
 	}
 	if err == errReplaced {
 		return 0
@@ -158,7 +161,7 @@ func (g *group) attempt(ctx context.Context) (wait time.Duration) {
 // inTurn runs an evaluation's work. If that is late, it waits its turn among the groups that are catching up.
 func (e *evaluation) inTurn(ctx context.Context, work func() error) error {
 	if e.hurry {
-		return e.group.ruler.catchingUp.do(ctx, work)
+		return e.group.ruler.lanes.of(e.group.work).do(ctx, work)
 	}
 	return work()
 }

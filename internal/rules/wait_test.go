@@ -58,7 +58,7 @@ func TestANodeThatLacksNewsOfASenderEndsNoWait(t *testing.T) {
 		"it is cut off, and hears the stores first": func(w *world) {
 			w.setCut("b", true)
 			w.setApart("a", "b", true)
-			time.Sleep(2 * time.Minute)
+			time.Sleep(70 * time.Second)
 			w.setCut("b", false)
 			time.Sleep(3 * time.Second)
 		},
@@ -74,7 +74,7 @@ func TestANodeThatLacksNewsOfASenderEndsNoWait(t *testing.T) {
 				time.Sleep(15 * time.Second)
 				cut(w)
 				w.setApart("a", "b", false)
-				time.Sleep(2 * time.Minute)
+				time.Sleep(150 * time.Second)
 				w.requireUndisturbed(began)
 			})
 		})

@@ -107,6 +107,7 @@ type world struct {
 	heard        []prom.Alert  // by Alertmanager
 	stands       notify.Stands // of the last of those
 	lateWindow   time.Duration
+	sealsAhead   map[string]time.Duration // by the label "of", how far the seal of a series' shard is past the view's
 	view         feed.View
 	writable     int64 // as the shards last heard it from a query node
 	untold       bool  // no node has told the shards that they all take writes again
@@ -296,7 +297,7 @@ func (w *world) send(s sender) {
 
 // store keeps the first sample of a series at a time. The caller holds mu.
 func (w *world) store(s promql.Sample) error {
-	if s.T <= w.view.Seal || w.refuses != nil && w.refuses(s.Metric) {
+	if s.T <= w.view.Seal+w.sealsAhead[s.Metric.Get("of")].Milliseconds() || w.refuses != nil && w.refuses(s.Metric) {
 		return errors.New("refused")
 	}
 	series := w.series[s.Metric.String()]

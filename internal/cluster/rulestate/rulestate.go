@@ -16,6 +16,8 @@ const (
 	SeriesLabel = "__series__"
 	// SourceLabel has, for an alert, how the labels of its sample differ.
 	SourceLabel = "__source__"
+	// JobLabel names a member's group and rule. The limits on series take it for the job, and placement does not.
+	JobLabel = "__job__"
 )
 
 // Prometheus records an alert's state in AlertsMetric, by StateLabel, and the time when it became active in ActiveAtMetric.

@@ -82,6 +82,30 @@ func (all moves) holdLinked(held map[string]bool, waits func(move) bool) {
 	}
 }
 
+// holdReaders is rule 9. Or else an alert on the absence of a result would fire until the rollout had ended.
+func (all moves) holdReaders(held map[string]bool, waits func(move) bool) {
+	awaited := map[content]bool{}
+	for _, m := range all {
+		if m.Refused != 0 || !waits(m) {
+			continue
+		}
+		had := map[[2]uint64]bool{}
+		for _, r := range m.before {
+			had[[2]uint64{r.Identity, r.Definition}] = true
+		}
+		for _, r := range m.after {
+			if !had[[2]uint64{r.Identity, r.Definition}] {
+				awaited[content{m.Tenant, r.Name, 0}], awaited[content{m.Tenant, 0, 0}] = true, true
+			}
+		}
+	}
+	for _, m := range all {
+		if !waits(m) && slices.ContainsFunc(m.Reads, func(name uint64) bool { return awaited[content{m.Tenant, name, 0}] }) {
+			held[m.Path] = true
+		}
+	}
+}
+
 // mayHaveMissed reports whether a file has come since the node fell out of step. One that it has lacked while in step is another node's own.
 func (k *disk) mayHaveMissed(f *File) bool {
 	return f.Since >= k.behindSince

@@ -31,6 +31,7 @@ import (
 //  7. A node that is out of step, or has a bad file, may have missed a release. So a file that has come since, and that it lacks, counts as one that it
 //     has given up, if one of its texts gains a rule of that. Nor does it begin to run a text side by side with such a file.
 //  8. If some texts gain a rule's name and others lose it, all of those come into force together, or wait together.
+//  9. A text waits while it may read a rule that is new or changed in a good text of the node's that waits.
 
 // An Offer is one of a node's files, or a group that was loaded by the API.
 type Offer struct {
@@ -44,6 +45,7 @@ type Offer struct {
 	Hash   uint64
 	Text   []byte
 	Groups []*Group // without their history
+	Reads  []uint64 // the Rule.Name of each metric that its rules select, in order; 0 stands for any rule's results
 }
 
 // A Proposer is a query node as it works out a change.
@@ -176,7 +178,9 @@ func (d *draft) takeFiles(offers []Offer, held map[string]bool) bool {
 		}
 	}
 	k.removeUnfollowed()
-	if moves.holdLinked(held, func(m move) bool { return !k.isMade(m) }); len(held) > heldAtFirst {
+	waits := func(m move) bool { return !k.isMade(m) }
+	moves.holdReaders(held, waits)
+	if moves.holdLinked(held, waits); len(held) > heldAtFirst {
 		return false
 	}
 	for _, m := range moves {

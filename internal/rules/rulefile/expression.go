@@ -54,6 +54,16 @@ func selectorsOf(expr parser.Expr) [][]*labels.Matcher {
 	return selectors
 }
 
+// metric returns the only one that the selector may match, or "" if it does not name one.
+func (s Selector) metric() string {
+	for _, m := range s {
+		if m.Name == model.MetricNameLabel && m.Type == labels.MatchEqual {
+			return m.Value
+		}
+	}
+	return ""
+}
+
 // on returns the matchers of some labels.
 func (s Selector) on(names map[string]bool) Selector {
 	return slices.DeleteFunc(slices.Clone(s), func(m *labels.Matcher) bool { return !names[m.Name] })

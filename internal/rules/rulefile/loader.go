@@ -227,6 +227,7 @@ func (f *Loader) check(path string, old file, others size) file {
 		return now
 	}
 	now.hash, now.offer.Hash, now.offer.Refused, now.offer.Words, now.offer.Groups = hash, hash, 0, nil, outlines(now.groups)
+	now.offer.Reads = readsOf(now.groups)
 	if !isStored {
 		now.offer.Text = slices.Clone(snappy.Encode(nil, text)) // The encoder takes room for the worst case.
 	}

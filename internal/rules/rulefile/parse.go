@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -148,7 +150,7 @@ func outlines(groups []*Group) (all []*record.Group) {
 		earlier := map[uint64]uint32{}
 		for _, r := range g.Rules {
 			o.Rules = append(o.Rules, &record.Rule{
-				Identity: r.Former.Key, Nth: earlier[r.Key], StoredAs: r.Key, Name: xxhash.Sum64String(r.Alert + "/" + r.Record), Definition: r.Former.Definition, Alerts: r.Alert != "",
+				Identity: r.Former.Key, Nth: earlier[r.Key], StoredAs: r.Key, Name: nameInRecord(r.Alert, r.Record), Definition: r.Former.Definition, Alerts: r.Alert != "",
 				Word: record.WordOf(r.Alert + r.Record),
 			})
 			earlier[r.Key]++
@@ -156,4 +158,23 @@ func outlines(groups []*Group) (all []*record.Group) {
 		all = append(all, o)
 	}
 	return all
+}
+
+func nameInRecord(alert, metric string) uint64 { return xxhash.Sum64String(alert + "/" + metric) }
+
+// readsOf returns record.Offer.Reads.
+func readsOf(groups []*Group) []uint64 {
+	names := map[uint64]bool{}
+	for _, g := range groups {
+		for _, r := range g.Rules {
+			for _, s := range r.Selectors {
+				if r.ReadsAlerts || s.metric() == "" {
+					names[0] = true
+				} else {
+					names[nameInRecord("", s.metric())] = true
+				}
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(names))
 }

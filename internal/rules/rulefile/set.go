@@ -119,9 +119,10 @@ type Set struct {
 	files       map[uint32]bool     // the hashes of all paths
 	lacking     map[string][]uint32 // by tenant, those that are refused and of which nothing is loaded
 	writers     Writers
-	vertices    map[uint64]*vertex // by group
-	recording   map[uint64]*vertex // the same, for what recording rules alone read
-	circles     map[int][]*Group   // by component of the latter, in the order of their ids
+	readers     map[[2]string][]*Group // by tenant and Selector.metric
+	vertices    map[uint64]*vertex     // by group
+	recording   map[uint64]*vertex     // the same, for what recording rules alone read
+	circles     map[int][]*Group       // by component of the latter, in the order of their ids
 }
 
 // A Placed is a rule in its group.
@@ -133,7 +134,7 @@ type Placed struct {
 func newSet(own, loaded shelf) *Set {
 	set := &Set{
 		Groups: map[uint64]*Group{}, storedBytes: map[uint64]int64{}, namesakes: map[uint64][]Placed{}, editions: map[Edition]bool{},
-		files: map[uint32]bool{}, lacking: map[string][]uint32{},
+		files: map[uint32]bool{}, lacking: map[string][]uint32{}, readers: map[[2]string][]*Group{},
 	}
 	paths := slices.AppendSeq(slices.Collect(maps.Keys(own)), maps.Keys(loaded))
 	slices.Sort(paths)
@@ -174,6 +175,11 @@ func (set *Set) add(f file) {
 		set.Groups[g.ID] = g
 		for _, r := range g.Rules {
 			set.writers.Add(g, r)
+			for _, s := range r.Selectors {
+				if key := [2]string{g.Tenant, s.metric()}; len(set.readers[key]) == 0 || set.readers[key][len(set.readers[key])-1] != g {
+					set.readers[key] = append(set.readers[key], g)
+				}
+			}
 			set.namesakes[r.Key] = append(set.namesakes[r.Key], Placed{g, r})
 			set.editions[r.Edition], set.hasAlerts = true, set.hasAlerts || r.Alert != ""
 		}
@@ -208,6 +214,11 @@ func (set *Set) ReadsResults(r *Rule) bool {
 		return true
 	}
 	return false
+}
+
+// ReadersOf returns the groups of a tenant that may read a metric.
+func (set *Set) ReadersOf(tenant, metric string) []*Group {
+	return slices.Concat(set.readers[[2]string{tenant, metric}], set.readers[[2]string{tenant, ""}])
 }
 
 // SharesSeries reports whether another rule may write some series that a rule of a group may write.

@@ -159,10 +159,11 @@ func (x *Hello) GetRelayed() map[uint64]*Progress {
 // Progress is how far a node has got with a group.
 type Progress struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Due           int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`         // its next evaluation
-	Resumed       bool                   `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"` // it has the group's state
-	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`     // it has yet to read how far the group had got
-	Slow          bool                   `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`       // its last evaluation took longer than readers wait
+	Due           int64                  `protobuf:"varint,1,opt,name=due,proto3" json:"due,omitempty"`                                   // its next evaluation
+	Resumed       bool                   `protobuf:"varint,2,opt,name=resumed,proto3" json:"resumed,omitempty"`                           // it has the group's state
+	Guess         bool                   `protobuf:"varint,3,opt,name=guess,proto3" json:"guess,omitempty"`                               // it has yet to read how far the group had got
+	Slow          bool                   `protobuf:"varint,6,opt,name=slow,proto3" json:"slow,omitempty"`                                 // its last evaluation took longer than readers wait
+	WorkMillis    int64                  `protobuf:"varint,240,opt,name=work_millis,json=workMillis,proto3" json:"work_millis,omitempty"` // what that took once it had its turn, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -223,6 +224,13 @@ func (x *Progress) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *Progress) GetWorkMillis() int64 {
+	if x != nil {
+		return x.WorkMillis
+	}
+	return 0
 }
 
 // A Hole is a run of evaluations that a group has left out. See holes.go.
@@ -616,12 +624,14 @@ const file_internal_rules_rulespb_hello_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\v2\x12.fanout.rules.HoleR\x05value:\x028\x01\x1aR\n" +
 	"\fRelayedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12,\n" +
-	"\x05value\x18\x02 \x01(\v2\x16.fanout.rules.ProgressR\x05value:\x028\x01\"r\n" +
+	"\x05value\x18\x02 \x01(\v2\x16.fanout.rules.ProgressR\x05value:\x028\x01\"\x94\x01\n" +
 	"\bProgress\x12\x10\n" +
 	"\x03due\x18\x01 \x01(\x03R\x03due\x12\x18\n" +
 	"\aresumed\x18\x02 \x01(\bR\aresumed\x12\x14\n" +
 	"\x05guess\x18\x03 \x01(\bR\x05guess\x12\x12\n" +
-	"\x04slow\x18\x06 \x01(\bR\x04slowJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\\\n" +
+	"\x04slow\x18\x06 \x01(\bR\x04slow\x12 \n" +
+	"\vwork_millis\x18\xf0\x01 \x01(\x03R\n" +
+	"workMillisJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\a\x10\b\"\\\n" +
 	"\x04Hole\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -331,4 +332,20 @@ func TestCountingSeriesReadsNoOtherLabels(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	require.EqualValues(t, series/2, counts.count(write.JobMetricScope, newOwner("1", "m")))
 	require.Less(t, int(after.TotalAlloc-before.TotalAlloc), 400*series)
+}
+
+func TestAStormLeavesRoomForOtherRulesThoughTheirStateHasNoJob(t *testing.T) {
+	members := func(rule string, n int) []write.Record {
+		records := make([]write.Record, n)
+		for i := range records {
+			own := labels.FromStrings("__name__", samples.RuleState, rulestate.JobLabel, rule, "id", fmt.Sprint(i))
+			records[i] = write.Record{Labels: samples.AppendKey(nil, own), T: epoch, F: 1}
+		}
+		return records
+	}
+	l := limitedTo(t, 8000)
+	require.Empty(t, l.write(members("storm", 500)...))
+	require.NotEmpty(t, l.write(many("j*", "m*", 0, 9000, epoch)...))
+	require.NotEmpty(t, l.write(members("storm", 2000)...))
+	require.Empty(t, l.write(members("other", 30)...))
 }

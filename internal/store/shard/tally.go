@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/cluster/rulestate"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -40,12 +41,23 @@ func (o jobMetric) of(owner string) jobMetric {
 func combine(a, hash uint64) uint64 { return a*0x9e3779b97f4a7c15 + hash }
 
 func jobMetricOfKey(key []byte) jobMetric {
-	return newOwner(samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel)).of(samples.KeyValue(key, tenant.StoredLabel))
+	job, metric := samples.KeyValue(key, model.JobLabel), samples.KeyValue(key, model.MetricNameLabel)
+	if job == "" && metric == samples.RuleState {
+		job = samples.KeyValue(key, rulestate.JobLabel)
+	}
+	return newOwner(job, metric).of(samples.KeyValue(key, tenant.StoredLabel))
 }
 
 func jobMetricsIn(names *samples.Names) func(samples.ID) jobMetric {
 	job, metric, owner := names.Label(model.JobLabel), names.Label(model.MetricNameLabel), names.Label(tenant.StoredLabel)
-	return func(id samples.ID) jobMetric { return newOwner(job(id), metric(id)).of(owner(id)) }
+	rule := names.Label(rulestate.JobLabel)
+	return func(id samples.ID) jobMetric {
+		j, m := job(id), metric(id)
+		if j == "" && m == samples.RuleState {
+			j = rule(id)
+		}
+		return newOwner(j, m).of(owner(id))
+	}
 }
 
 // A tally counts series by job, by metric, by both and by tenant, in at most 1,152 KiB however many
