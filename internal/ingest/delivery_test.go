@@ -36,7 +36,7 @@ func TestDeliveriesTellSendersApart(t *testing.T) {
 // overRate refuses the tenant "floods" at once, and "bursts" once its request has been decoded.
 type overRate struct{ byHeader }
 
-func (overRate) AdmitSamples(sender tenant.Scope, samples int) (time.Duration, error) {
+func (overRate) AdmitSamples(sender tenant.Scope, samples int, _ ...Copies) (time.Duration, error) {
 	if sender.String() == "floods" || sender.String() == "bursts" && samples > 0 {
 		return time.Second, errors.New("over its rate")
 	}

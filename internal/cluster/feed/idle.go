@@ -178,7 +178,7 @@ func (w *Watcher) forwardable(asked *feedpb.ForwardRequest) *feedpb.Forwarded {
 
 // withoutNews leaves out the changes, which are forwarded for all shards together, and what alwaysPolled stores tell.
 func (r report) withoutNews() report {
-	r.pollers, r.replicas = nil, slices.Clone(r.replicas)
+	r.pollers, r.quiet, r.replicas = nil, nil, slices.Clone(r.replicas)
 	for i := range r.replicas {
 		r.replicas[i].Changes = nil
 	}

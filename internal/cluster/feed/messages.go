@@ -20,11 +20,12 @@ type poll struct {
 	since       map[int]int64     // for each shard, the stamp from which changes are wanted
 	splitsKnown map[int]int       // for each of those that its layout has, 1 + its children there
 	pinAge      time.Duration     // of the oldest pin that the query node reads at
+	quiet       int64             // see Watcher.SetQuiet
 }
 
 func (p poll) encode() []byte {
 	m := &feedpb.Poll{
-		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway,
+		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway, Quiet: p.quiet,
 		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Brief().Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
 	}
 	for shard, stamp := range p.since {
@@ -43,7 +44,7 @@ func decodePoll(b []byte) (p poll, err error) {
 		p.since[int(s.Shard)], p.TrustedClocks[int(s.Shard)] = s.Since, s.TrustedClock
 		p.splitsKnown[int(s.Shard)] = int(s.SplitsKnown)
 	}
-	p.pinAge = time.Duration(m.PinAgeMillis) * time.Millisecond
+	p.pinAge, p.quiet = time.Duration(m.PinAgeMillis)*time.Millisecond, m.Quiet
 	p.settings, err = settings.FromProto(m.Settings)
 	return p, err
 }
@@ -55,6 +56,7 @@ type report struct {
 	turnedAway int64 // the latest Writes.TurnedAway of the pollers
 	replicas   []Replica
 	pollers    map[string]int64 // the query nodes that hold a lease, each with its poll's Writes.Writable
+	quiet      map[string]int64 // by those, their polls' unless that is 0
 
 	settings     settings.Settings // the newest that the store knows of
 	ignoredFlags []string
@@ -63,7 +65,7 @@ type report struct {
 
 func (r report) encode() []byte {
 	m := &feedpb.Report{
-		Epoch: r.epoch, Clock: r.clock, TurnedAway: r.turnedAway, Pollers: r.pollers, Settings: r.settings.Proto(),
+		Epoch: r.epoch, Clock: r.clock, TurnedAway: r.turnedAway, Pollers: r.pollers, Quiet: r.quiet, Settings: r.settings.Proto(),
 		IgnoredFlags: convertTexts[[]byte](r.ignoredFlags), SetAside: convertTexts[[]byte](r.setAside),
 	}
 	for i := range r.replicas {
@@ -78,7 +80,7 @@ func decodeReport(b []byte) (r report, err error) {
 		return report{}, err
 	}
 	r = report{
-		epoch: m.Epoch, clock: m.Clock, turnedAway: m.TurnedAway, pollers: m.Pollers, replicas: make([]Replica, len(m.Replicas)),
+		epoch: m.Epoch, clock: m.Clock, turnedAway: m.TurnedAway, pollers: m.Pollers, quiet: m.Quiet, replicas: make([]Replica, len(m.Replicas)),
 		ignoredFlags: convertTexts[string](m.IgnoredFlags), setAside: convertTexts[string](m.SetAside),
 	}
 	r.settings, err = settings.FromProto(m.Settings)

@@ -101,7 +101,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	w.stampRefusal()
 	p := poll{
 		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
-		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, splitsKnown: map[int]int{}, pinAge: w.held.age(),
+		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, splitsKnown: map[int]int{}, pinAge: w.held.age(), quiet: w.quiet,
 	}
 	ask := func(shard int) {
 		if !w.Layout().Has(shard) { // If it is born, it will have been heard at least so far.

@@ -48,6 +48,7 @@ type Publisher struct {
 type leaseholder struct {
 	epoch                uint64 // of its last poll
 	writable, turnedAway int64  // of that poll's Writes
+	quiet                int64
 	pinAge               time.Duration
 	until                time.Time
 }
@@ -74,14 +75,16 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.pinAge, time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.quiet, poll.pinAge, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
-	r := report{epoch: p.epoch, pollers: map[string]int64{}}
+	r := report{epoch: p.epoch, pollers: map[string]int64{}, quiet: map[string]int64{}}
 	var pinAge time.Duration
 	for name, l := range p.leaseholders {
 		if name != "" && time.Now().Before(l.until) {
-			r.pollers[name] = l.writable
+			if r.pollers[name] = l.writable; l.quiet != 0 {
+				r.quiet[name] = l.quiet
+			}
 			pinAge = max(pinAge, l.pinAge)
 			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not
 		}

@@ -63,6 +63,7 @@ type Watcher struct {
 	frontier    *Frontier
 	queryPeers  map[string]*queryPeer // by name
 	heard       int64
+	quiet       int64 // see SetQuiet
 	writable    int64 // follows heard, but not while a leader stalls writes
 	turnedAway  int64 // see Writes
 	stalledTill time.Time

@@ -33,6 +33,7 @@ type Poll struct {
 	Settings      *settingspb.Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	Shards        []*ShardPoll           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	PinAgeMillis  int64                  `protobuf:"varint,8,opt,name=pin_age_millis,json=pinAgeMillis,proto3" json:"pin_age_millis,omitempty"`
+	Quiet         int64                  `protobuf:"varint,240,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -123,6 +124,13 @@ func (x *Poll) GetPinAgeMillis() int64 {
 	return 0
 }
 
+func (x *Poll) GetQuiet() int64 {
+	if x != nil {
+		return x.Quiet
+	}
+	return 0
+}
+
 type ShardPoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -202,6 +210,7 @@ type Report struct {
 	Settings      *settingspb.Settings   `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	IgnoredFlags  [][]byte               `protobuf:"bytes,7,rep,name=ignored_flags,json=ignoredFlags,proto3" json:"ignored_flags,omitempty"`
 	SetAside      [][]byte               `protobuf:"bytes,8,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
+	Quiet         map[string]int64       `protobuf:"bytes,240,rep,name=quiet,proto3" json:"quiet,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +297,13 @@ func (x *Report) GetIgnoredFlags() [][]byte {
 func (x *Report) GetSetAside() [][]byte {
 	if x != nil {
 		return x.SetAside
+	}
+	return nil
+}
+
+func (x *Report) GetQuiet() map[string]int64 {
+	if x != nil {
+		return x.Quiet
 	}
 	return nil
 }
@@ -1220,7 +1236,7 @@ var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xae\x02\n" +
+	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xc5\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\bwritable\x18\x02 \x01(\x03R\bwritable\x12\x1f\n" +
@@ -1231,12 +1247,13 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\fshards_clock\x18\x05 \x01(\x03R\vshardsClock\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12.\n" +
 	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\x12$\n" +
-	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillisJ\x04\b\x0f\x10\x10\"\x7f\n" +
+	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\x12\x15\n" +
+	"\x05quiet\x18\xf0\x01 \x01(\x03R\x05quietJ\x04\b\x0f\x10\x10\"\x7f\n" +
 	"\tShardPoll\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12#\n" +
 	"\rtrusted_clock\x18\x03 \x01(\x03R\ftrustedClock\x12!\n" +
-	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\xfe\x02\n" +
+	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\xef\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1f\n" +
@@ -1246,8 +1263,13 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\breplicas\x18\x05 \x03(\v2\x14.fanout.feed.ReplicaR\breplicas\x125\n" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12#\n" +
 	"\rignored_flags\x18\a \x03(\fR\fignoredFlags\x12\x1b\n" +
-	"\tset_aside\x18\b \x03(\fR\bsetAside\x1a:\n" +
+	"\tset_aside\x18\b \x03(\fR\bsetAside\x125\n" +
+	"\x05quiet\x18\xf0\x01 \x03(\v2\x1e.fanout.feed.Report.QuietEntryR\x05quiet\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a8\n" +
+	"\n" +
+	"QuietEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x0f\x10\x10\"\x9f\x06\n" +
 	"\aReplica\x12\x14\n" +
@@ -1349,7 +1371,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_rawDescGZIP() []byte {
 	return file_internal_cluster_feed_feedpb_feed_proto_rawDescData
 }
 
-var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_cluster_feed_feedpb_feed_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Poll)(nil),                // 0: fanout.feed.Poll
 	(*ShardPoll)(nil),           // 1: fanout.feed.ShardPoll
@@ -1365,25 +1387,27 @@ var file_internal_cluster_feed_feedpb_feed_proto_goTypes = []any{
 	(*Forwarded)(nil),           // 11: fanout.feed.Forwarded
 	(*ForwardedReport)(nil),     // 12: fanout.feed.ForwardedReport
 	nil,                         // 13: fanout.feed.Report.PollersEntry
-	(*settingspb.Settings)(nil), // 14: fanout.settings.Settings
+	nil,                         // 14: fanout.feed.Report.QuietEntry
+	(*settingspb.Settings)(nil), // 15: fanout.settings.Settings
 }
 var file_internal_cluster_feed_feedpb_feed_proto_depIdxs = []int32{
-	14, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
+	15, // 0: fanout.feed.Poll.settings:type_name -> fanout.settings.Settings
 	1,  // 1: fanout.feed.Poll.shards:type_name -> fanout.feed.ShardPoll
 	13, // 2: fanout.feed.Report.pollers:type_name -> fanout.feed.Report.PollersEntry
 	3,  // 3: fanout.feed.Report.replicas:type_name -> fanout.feed.Replica
-	14, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
-	5,  // 5: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
-	6,  // 6: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
-	7,  // 7: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
-	4,  // 8: fanout.feed.Replica.births:type_name -> fanout.feed.Birth
-	12, // 9: fanout.feed.Forwarded.reports:type_name -> fanout.feed.ForwardedReport
-	7,  // 10: fanout.feed.Forwarded.changes:type_name -> fanout.feed.Change
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	15, // 4: fanout.feed.Report.settings:type_name -> fanout.settings.Settings
+	14, // 5: fanout.feed.Report.quiet:type_name -> fanout.feed.Report.QuietEntry
+	5,  // 6: fanout.feed.Replica.progress:type_name -> fanout.feed.Progress
+	6,  // 7: fanout.feed.Replica.uptime:type_name -> fanout.feed.Uptime
+	7,  // 8: fanout.feed.Replica.changes:type_name -> fanout.feed.Change
+	4,  // 9: fanout.feed.Replica.births:type_name -> fanout.feed.Birth
+	12, // 10: fanout.feed.Forwarded.reports:type_name -> fanout.feed.ForwardedReport
+	7,  // 11: fanout.feed.Forwarded.changes:type_name -> fanout.feed.Change
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_feed_feedpb_feed_proto_init() }
@@ -1397,7 +1421,7 @@ func file_internal_cluster_feed_feedpb_feed_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_feed_feedpb_feed_proto_rawDesc), len(file_internal_cluster_feed_feedpb_feed_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
