@@ -12,9 +12,11 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
 	"github.com/fanoutdb/fanout/internal/cluster/rulestore"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 )
 
 // A cutConn delivers what it is sent during a cut only afterwards, as TCP does.
@@ -34,6 +36,7 @@ func TestCallsForALeaderGoRoundACutLink(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		c, cut := startCluster(t), new(atomic.Bool)
 		defer cut.Store(false)
+		time.Sleep(5 * time.Second) // Each shard goes to the leader that it prefers.
 		leader := c.leaderOf(settings.DecidingShard).Shard(settings.DecidingShard).Status().LeaderName
 		node, _ := c.Layout.Node(leader)
 		c.router.leaders.Peers.Dial = func(ctx context.Context, address string) (net.Conn, error) {
@@ -50,6 +53,14 @@ func TestCallsForALeaderGoRoundACutLink(t *testing.T) {
 		}
 		edit("first")
 
+		// The network takes no time, so an idle leader's answer would seem no later than its followers' doubt.
+		busy, stop := context.WithCancel(t.Context())
+		defer stop()
+		go func(r *shard.Replica) {
+			for sleep.For(busy, 30*time.Millisecond) {
+				_, _ = r.ReadIndex(busy)
+			}
+		}(c.leaderOf(settings.DecidingShard).Shard(settings.DecidingShard))
 		cut.Store(true)
 		edit("")
 		edit("last")
@@ -60,7 +71,9 @@ func TestCallsForALeaderGoRoundACutLink(t *testing.T) {
 		require.NoError(t, err)
 		_, err = write.AskDueCut(ctx, way)
 		require.NoError(t, err)
-		_, err = write.ProposeSettings(ctx, way, settings.Settings{Version: 99})
+		proposed := c.leaderOf(settings.DecidingShard).Shard(settings.DecidingShard).Settings()
+		proposed.Version++
+		_, err = write.ProposeSettings(ctx, way, proposed)
 		require.NoError(t, err)
 
 		edit("")
