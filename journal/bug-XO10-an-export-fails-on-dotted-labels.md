@@ -1,4 +1,4 @@
-# XO10: an export fails on dotted labels
+# XO10, YL13: an export or an import fails on dotted labels
 
 **Found by** a model that tested other programs' files.
 

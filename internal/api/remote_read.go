@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"io"
+	"net/url"
 
 	"github.com/klauspost/compress/snappy"
 	"github.com/prometheus/prometheus/model/labels"
@@ -26,8 +27,15 @@ import (
 // maxRead bounds a remote read request after decompression, in bytes. It has room for the matchers of any query.
 const maxRead = plan.LongestText + 1<<10
 
-// HiddenHeader has the warning that a query of the same time would get: that hours which only some shards have are left out.
-const HiddenHeader = "Fanout-Hidden"
+// These headers are for a client that copies all samples.
+const (
+	// HiddenHeader has the warning that a query of the same time would get: that hours which only some shards have are left out.
+	HiddenHeader = "Fanout-Hidden"
+	// ReplicaLabelHeader names each label by which a selector would read HA senders' copies.
+	ReplicaLabelHeader = "Fanout-Replica-Label"
+	// PlainReadHeader, in a request, says that it is not a sender's that reads its own series back. Selectors then mean what they do in a query.
+	PlainReadHeader = "Fanout-Plain-Read"
+)
 
 // remoteRead serves Prometheus's remote read, so that raw samples can leave again.
 func (s *server) remoteRead(c *call) error {
@@ -39,7 +47,13 @@ func (s *server) remoteRead(c *call) error {
 	if err != nil {
 		return err
 	}
-	options := c.options()
+	options, pairs := c.options(), s.Ingest.HALabels()
+	for _, pair := range pairs {
+		c.header.Add(ReplicaLabelHeader, url.QueryEscape(pair.Replica))
+	}
+	if c.Header.Get(PlainReadHeader) == "true" {
+		pairs = nil
+	}
 	return s.read(c, request.String(), func(ctx context.Context) (stats query.Stats, err error) {
 		results := make([]promql.Matrix, len(request.Queries))
 		for i, q := range request.Queries {
@@ -48,7 +62,7 @@ func (s *server) remoteRead(c *call) error {
 				return stats, err
 			}
 			selector := l.Matchers[0]
-			l.Matchers = s.Ingest.HALabels().Selectors(selector)
+			l.Matchers = pairs.Selectors(selector)
 			read, err := s.Query.Begin(ctx, l.MinT, l.MaxT, options, c.account)
 			if err != nil {
 				return stats, err
@@ -68,7 +82,7 @@ func (s *server) remoteRead(c *call) error {
 			if stats = read.Stats(); err != nil {
 				return stats, err
 			}
-			results[i] = s.Ingest.HALabels().Rejoin(selector, results[i])
+			results[i] = pairs.Rejoin(selector, results[i])
 		}
 		if streams {
 			return stats, c.replyChunks(results, maxFrame)

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -162,5 +163,25 @@ func TestAStoreWithoutTheClustersBucketIsNotReady(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		require.ErrorContains(t, c.Stores[1].Ready(), "--objstore.config-file")
 		require.NoError(t, c.Stores[0].Ready())
+	})
+}
+
+func TestReadsOfThePresentDoNotWaitBehindThoseOfAHungBucket(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startChilled(t, 0)
+		c.store(history(0, 3, daysAgo(4), daysAgo(0), 24), true)
+		c.set(settings.LocalRetentionName, 2)
+		c.awaitCold()
+		c.setFaults(func(bucketRequest) bucketFault { return hangs })
+		var panels sync.WaitGroup
+		defer panels.Wait()
+		for i := range 40 {
+			panels.Go(func() { _, _ = c.answer(fmt.Sprintf(`max_over_time(requests{other!="%d"}[10m])`, i), 5) })
+			time.Sleep(30 * time.Millisecond) // or they would leave together
+		}
+		began := time.Now()
+		_, err := c.answer("requests", 1)
+		require.NoError(t, err)
+		require.Less(t, time.Since(began), time.Second)
 	})
 }

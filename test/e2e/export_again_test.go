@@ -2,19 +2,23 @@ package e2e
 
 import (
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"math"
 	"net/http"
 	"net/url"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
+	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/prompb"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cli/client"
 	"github.com/fanoutdb/fanout/internal/cli/exporter"
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 	"github.com/fanoutdb/fanout/internal/storage/place"
 	"github.com/fanoutdb/fanout/test/harness"
 )
@@ -43,22 +47,62 @@ func TestAnExportLacksNothing(t *testing.T) {
 		requireExported(t, dir, all...)
 	})
 
-	t.Run("in parts that only a dotted label tells apart", func(t *testing.T) {
+	// inParts makes reads that hold a few dozen series.
+	inParts := func(t *testing.T, metric string, from time.Time) (dir string) {
 		address, err := url.Parse(c.URL)
 		require.NoError(t, err)
-		dir, at := t.TempDir(), origin.Add(time.Hour)
-		var sent []prompb.TimeSeries
-		for i := range 100 {
-			sent = append(sent, harness.Sample(at, 1, "requests", "k8s.pod.name", fmt.Sprint(i)))
-		}
-		c.Backfill(sent...).OK()
+		dir = t.TempDir()
 		job := exporter.Job{
-			From: &client.Client{URL: address, HTTP: http.DefaultClient}, To: place.Folder(dir), Start: at.UnixMilli(), End: math.MaxInt64,
+			From: &client.Client{URL: address, HTTP: http.DefaultClient}, To: place.Folder(dir), Start: from.UnixMilli(), End: math.MaxInt64,
+			Match:    []remoteread.Selector{{labels.MustNewMatcher(labels.MatchEqual, "__name__", metric)}},
 			Parallel: 3, BlockBytes: 1 << 20, ReadBytes: 8000, Logger: slog.Default(), Progress: func(float64) {},
 		}
 		_, err = job.Run(t.Context())
 		require.NoError(t, err)
-		requireExported(t, dir, sent...)
+		return dir
+	}
+
+	t.Run("in parts that only a dotted label tells apart", func(t *testing.T) {
+		var sent []prompb.TimeSeries
+		for i := range 100 {
+			sent = append(sent, harness.Sample(origin, 1, "requests", "k8s.pod.name", fmt.Sprint(i)))
+		}
+		c.Backfill(sent...).OK()
+		requireExported(t, inParts(t, "requests", origin), sent...)
+	})
+
+	t.Run("of an HA pair, merged or by sender", func(t *testing.T) {
+		at := time.Now().Add(-time.Minute)
+		merged := []prompb.TimeSeries{harness.Sample(at, 1, "m", "__replica__", "a"), harness.Sample(at, 1, "m", "__replica__", "b"), harness.Sample(at, 1, "m", "cluster", "eu")}
+		c.Write(merged...).OK()
+		var copies []prompb.TimeSeries
+		for i := range 50 {
+			merged = append(merged, harness.Sample(at, 1, "m", "cluster", "eu", "pod", fmt.Sprint(i)))
+			for _, sender := range []string{"a", "b"} {
+				copies = append(copies, harness.Sample(at, 1, "m", "cluster", "eu", "pod", fmt.Sprint(i), "__replica__", sender))
+			}
+		}
+		c.Write(copies...).OK()
+		requireExported(t, inParts(t, "m", at), merged...)
+
+		dir := t.TempDir()
+		export(dir, "--match", `m{__replica__="a"}`, "--match", `m{__replica__="b"}`)
+		requireExported(t, dir, append(copies, merged[:2]...)...)
+	})
+
+	t.Run("that another user may read", func(t *testing.T) {
+		c.Backfill(harness.Sample(origin, 1, "shared")).OK()
+		dir := t.TempDir()
+		export(dir, "--match", "shared", "--start", harness.Seconds(origin))
+		require.NoError(t, os.WriteFile(filepath.Join(dir, "usual"), nil, 0o666))
+		usual, err := os.Stat(filepath.Join(dir, "usual"))
+		require.NoError(t, err)
+		require.NoError(t, filepath.Walk(dir, func(path string, info fs.FileInfo, err error) error {
+			if err == nil && !info.IsDir() && filepath.Dir(path) != dir {
+				require.Equal(t, usual.Mode(), info.Mode(), path)
+			}
+			return err
+		}))
 	})
 
 	t.Run("from before 1970", func(t *testing.T) {

@@ -108,15 +108,28 @@ func (a *attempt) add(ctx context.Context, b block) error {
 		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(files)) { // chunks/, index, meta.json
-		f, err := os.Open(from.Path(name))
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(a.to.Put(ctx, id+"/"+name, f, files[name]), f.Close()); err != nil {
+		if err := a.put(ctx, id+"/"+name, from.Path(name)); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// put keeps a file's mode in a folder, since Prometheus may run as another user.
+func (r *record) put(ctx context.Context, key, path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err == nil {
+		err = r.to.Put(ctx, key, f, info.Size())
+	}
+	if folder, ok := r.to.(place.Folder); ok && err == nil {
+		_ = os.Chmod(folder.Path(key), info.Mode()) // Some file systems have no modes.
+	}
+	return err
 }
 
 func (a *attempt) finish(ctx context.Context, sealed bool) error {

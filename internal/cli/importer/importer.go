@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/fanoutdb/fanout/internal/cli/remoteread"
 )
 
 // Config describes one import.
@@ -56,8 +58,9 @@ type Tally struct {
 type run struct {
 	Config
 	state   *state
-	senders chan struct{} // holds a token for each request in flight
-	readers chan struct{} // and one for each goroutine that reads, beyond the first
+	server  *remoteread.Server // the source, unless that is blocks
+	senders chan struct{}      // holds a token for each request in flight
+	readers chan struct{}      // and one for each goroutine that reads, beyond the first
 	// replicaLabels are the sorted names of all labels of a series that may name its replica.
 	replicaLabels []string
 	// wasInRetention says that all samples are known to have been inside retention when the import began. One that has expired since is no loss.

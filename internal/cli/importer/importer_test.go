@@ -244,3 +244,16 @@ func TestAnotherProgramsFileIsNotOverwritten(t *testing.T) {
 	_, err = loadState(path)
 	require.NoError(t, err)
 }
+
+func TestALinkThatLeadsNowhereStopsTheImport(t *testing.T) {
+	for _, name := range []string{"wal", "01BKGV7JBM69T2G1BGBGM6KB12", "team-a"} {
+		dir := t.TempDir()
+		_, err := tsdb.CreateBlock([]storage.Series{storage.NewListSeries(labels.FromStrings("__name__", "x"), chunks.GenerateSamples(0, 10))}, dir, 0, quiet)
+		require.NoError(t, err)
+		require.NoError(t, os.Symlink(filepath.Join(dir, "unmounted"), filepath.Join(dir, name)))
+		c := &cluster{has: map[string][]bool{}, refuse: func(int) int { return 0 }}
+		cfg := Config{Cluster: Cluster{Stored: emptyServer(t), Send: c.send}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Progress: func(float64) {}, Logger: quiet}
+		_, err = Run(t.Context(), cfg, []string{dir})
+		require.ErrorContains(t, err, name)
+	}
+}

@@ -154,7 +154,7 @@ func (r *run) read(ctx context.Context, from *remoteread.Server, p part, externa
 	})
 	if errors.Is(err, remoteread.ErrTooLarge) {
 		pivot, _ := from.FindPivot(ctx, p.selector, p.start, p.end, func(label string) bool {
-			return !slices.Contains(r.replicaLabels, label) && r.Labels[label] == "" &&
+			return !slices.Contains(r.replicaLabels, label) && (r.server == nil || !r.server.IsUnfit(label)) && r.Labels[label] == "" &&
 				!external.Has(label) && !strings.HasPrefix(label, model.ExportedLabelPrefix)
 		})
 		return nil, tooLarge{err, pivot}

@@ -167,6 +167,9 @@ func (w *writer) finish(ctx context.Context, p part, stored storedSeries) error 
 	if err := w.sendChanged(ctx, p, stored); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(p.selector, w.misleads) { // The others may be in another part.
+		return nil
+	}
 	return w.endOthers(ctx, p, stored)
 }
 

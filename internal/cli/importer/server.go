@@ -20,6 +20,7 @@ const ahead = 10 * time.Minute
 // RunFrom imports what a server has, by remote read.
 func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, error) {
 	return with(cfg, func(r *run) error {
+		r.server = from
 		if err := from.Check(ctx); err != nil {
 			return err
 		}
@@ -34,17 +35,17 @@ func RunFrom(ctx context.Context, cfg Config, from *remoteread.Server) (Tally, e
 		s.checkDay = func(ctx context.Context, day span) error {
 			return r.checkServersDay(ctx, from, part{span: day, selector: remoteread.Selector{isWitness}})
 		}
-		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, from, s, began) })
+		return r.resumably(digest(id, r.Since, r.Until), func(began time.Time) error { return r.copyServer(ctx, s, began) })
 	})
 }
 
 // copyServer cuts time as the import's first run did, and then adds the time that has passed since.
-func (r *run) copyServer(ctx context.Context, server *remoteread.Server, from source, began time.Time) error {
+func (r *run) copyServer(ctx context.Context, from source, began time.Time) error {
 	first, err := r.spanFrom(began)
 	if err != nil {
 		return err
 	}
-	if err := server.CheckShown(ctx, first.start); errors.Is(err, remoteread.ErrHidden) { // Other faults are for the reads that follow.
+	if err := r.server.CheckShown(ctx, first.start); errors.Is(err, remoteread.ErrHidden) { // Other faults are for the reads that follow.
 		return fmt.Errorf("%w; or leave out that time with --since", err)
 	}
 	return r.rehearsed(func() error {

@@ -71,8 +71,11 @@ func (r *run) readStored(ctx context.Context, p part, o outline) (storedSeries, 
 	return storedOf(pieces), err
 }
 
+// misleads reports whether a matcher selects other series in the source than in the cluster, as one for a server's external label does.
+func (r *run) misleads(m *labels.Matcher) bool { return r.server != nil && r.server.IsUnfit(m.Name) }
+
 func (r *run) readOutlined(ctx context.Context, p part, o outline) ([]piece, error) {
-	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return o.shared.Has(m.Name) })
+	p.selector = slices.DeleteFunc(slices.Clone(p.selector), func(m *labels.Matcher) bool { return o.shared.Has(m.Name) || r.misleads(m) })
 	o.shared.Range(func(l labels.Label) {
 		p.selector = append(p.selector, labels.MustNewMatcher(labels.MatchEqual, l.Name, l.Value))
 	})

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/storage"
 )
 
 // A Selector selects the series that match all its matchers. An empty one selects every series.
@@ -65,6 +66,23 @@ const (
 	maxValues = 50_000
 )
 
+// Two kinds of label do not divide a selection as they seem to. By an HA sender's, one half would have the senders' copies beside the merged series.
+// And Prometheus selects series before it adds its external labels, so a half has series that do not match it.
+
+// IsUnfit reports whether replies have shown a label to be of those kinds.
+func (s *Server) IsUnfit(label string) bool {
+	_, is := s.unfit.Load(label)
+	return is
+}
+
+func (s *Server) noteAdded(selector Selector, found []storage.Series) {
+	for _, m := range selector {
+		if slices.ContainsFunc(found, func(series storage.Series) bool { return !m.Matches(series.Labels().Get(m.Name)) }) {
+			s.unfit.Store(m.Name, true)
+		}
+	}
+}
+
 // FindPivot looks for a pivot that halves a selection, by a label that usable allows. It asks the server's
 // API for labels, which only guides it: the halves are complete whatever that says. Without that API there is no pivot.
 func (s *Server) FindPivot(ctx context.Context, selector Selector, start, end int64, usable func(label string) bool) (Pivot, bool) {
@@ -81,7 +99,7 @@ func (s *Server) FindPivot(ctx context.Context, selector Selector, start, end in
 	params.Set("match[]", selector.withName().String())
 	names := s.lookUp(ctx, "labels", params, model.UTF8Validation.IsValidLabelName)
 	for _, label := range append([]string{model.InstanceLabel}, names...) { // Instances divide a metric most evenly.
-		if label == model.MetricNameLabel || !usable(label) {
+		if label == model.MetricNameLabel || s.IsUnfit(label) || !usable(label) {
 			continue
 		}
 		if p, ok := by(label); ok {

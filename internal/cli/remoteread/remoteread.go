@@ -20,6 +20,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Server struct {
 	api      *client.Client
 	endpoint *url.URL
 	trailer  atomic.Pointer[prompb.Query] // see whole.go; nil until a stream has had a series
+	// unfit has the labels that replies have shown not to divide a selection: see divide.go.
+	unfit sync.Map
 }
 
 // New takes a client whose URL is that of a server, or of its endpoint for remote read.
@@ -58,7 +61,7 @@ func New(c client.Client) *Server {
 		s.endpoint = c.URL.JoinPath("api/v1/read")
 	}
 	// With this header, Fanout and Mimir answer with every sample that they have acknowledged.
-	header := http.Header{"X-Read-Consistency": {"strong"}, "X-Prometheus-Remote-Read-Version": {"0.1.0"}, "Accept-Encoding": {"snappy"}}
+	header := http.Header{"X-Read-Consistency": {"strong"}, "X-Prometheus-Remote-Read-Version": {"0.1.0"}, "Accept-Encoding": {"snappy"}, api.PlainReadHeader: {"true"}}
 	maps.Copy(header, c.Header)
 	c.Header = header
 	return s
@@ -66,7 +69,9 @@ func New(c client.Client) *Server {
 
 // Identity tells the server and its tenant from others. It may hold secrets, since a token can decide the tenant.
 func (s *Server) Identity() string {
-	return fmt.Sprint(s.endpoint.Redacted(), s.api.Header, s.Account)
+	header := s.api.Header.Clone()
+	header.Del(api.PlainReadHeader) // which the last release did not send
+	return fmt.Sprint(s.endpoint.Redacted(), header, s.Account)
 }
 
 // Tenant is the one that requests name as Mimir and Cortex expect, or empty.
@@ -144,6 +149,10 @@ func (s *Server) request(ctx context.Context, query, trailer *prompb.Query, refu
 		return reply{}, err
 	}
 	defer resp.Body.Close()
+	for _, escaped := range resp.Header.Values(api.ReplicaLabelHeader) {
+		label, _ := url.QueryUnescape(escaped)
+		s.unfit.Store(label, true)
+	}
 	if why := resp.Header.Get(api.HiddenHeader); why != "" && refuseHidden {
 		return reply{}, fmt.Errorf("%w: %s", ErrHidden, why)
 	}

@@ -21,7 +21,8 @@ var errCut = errors.New("the reply is cut short between two series, as when a se
 
 // Read returns the series that match, from start until before end. They may have samples
 // outside that time, and one series may come in several pieces.
-func (s *Server) Read(ctx context.Context, selector Selector, start, end int64) ([]storage.Series, error) {
+func (s *Server) Read(ctx context.Context, selector Selector, start, end int64) (all []storage.Series, _ error) {
+	defer func() { s.noteAdded(selector, all) }()
 	query, trailer := queryOf(selector, start, end), s.trailer.Load()
 	first, err := s.ask(ctx, query, trailer)
 	if err != nil || first.whole {

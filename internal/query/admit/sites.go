@@ -18,6 +18,9 @@ type Site int
 // Everywhere is the site of the fragments that are not narrow.
 const Everywhere Site = 0
 
+// Bucket is that of the fragments which may read cold days. They keep their places for as long as the bucket takes, so no other waits behind them.
+const Bucket Site = -1
+
 // sitesOfAStore is about how many sites send fragments to one store.
 const sitesOfAStore = 4
 

@@ -92,10 +92,14 @@ func (r *Read) run(ctx context.Context, f *plan.Fragment, job scatter.Job) (_ sc
 	shape, rows := f.Shape(), f.Rows()
 	size, known := r.sizes.Get(shape)
 	site := admit.SiteOf(job.Only, r.Shards())
+	isNarrow := site != admit.Everywhere
+	if job.Cold {
+		site = admit.Bucket
+	}
 	for tries := 0; ; {
 		class := r.classOf(f, size.class)
 		job.Spread = size.isLarge() && class != scatter.Light // which would gain nothing (journal 368)
-		if size.bearing > 0 || site != admit.Everywhere {
+		if size.bearing > 0 || isNarrow {
 			job.Work = time.Duration(topology.Replicas * size.shardPrice * float64(time.Second))
 		}
 		if class >= scatter.Heavy {

@@ -116,8 +116,15 @@ func (f Folder) List(_ context.Context, prefix string) (map[string]int64, error)
 func (f Folder) Children(_ context.Context, prefix string) (names []string, err error) {
 	entries, err := os.ReadDir(f.Path(prefix))
 	for _, entry := range entries {
-		name := entry.Name()
-		if info, err := os.Stat(f.Path(prefix + name)); err == nil && info.IsDir() { // Stat follows a link.
+		name, isFolder := entry.Name(), entry.IsDir()
+		if entry.Type() == fs.ModeSymlink {
+			info, err := os.Stat(f.Path(prefix + name))
+			if err != nil { // It may stand for anything. The folder itself does exist, so this is no fs.ErrNotExist.
+				return nil, fmt.Errorf("a link leads nowhere: %v", err)
+			}
+			isFolder = info.IsDir()
+		}
+		if isFolder {
 			name += "/"
 		}
 		names = append(names, name)

@@ -22,6 +22,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
+	"github.com/fanoutdb/fanout/internal/storage/samples/mapped"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
 )
 
@@ -173,6 +174,8 @@ func (c *catcher) compareWith(ctx context.Context, epoch uint64, shard int, hash
 	return nil
 }
 
+const whyBucketFails = "it has gone back to an earlier state, and must hand some series to other shards, but cannot read their cold days from the bucket: its log says why"
+
 // handOver gives the series of some families to their homes, and then drops them and their graves.
 func (c *catcher) handOver(ctx context.Context, families []family, homes map[family]int) error {
 	yield, leaving := new(shardpb.Yield), map[family]bool{}
@@ -194,10 +197,13 @@ func (c *catcher) handOver(ctx context.Context, families []family, homes map[fam
 		return nil
 	}
 	var series *shardpb.Deletion
-	err := c.machine.config.Cache.Read(ctx, func() (err error) {
-		series, err = c.machine.readFamilies(leaving, homes, send)
-		return err
+	var readErr error
+	err := c.machine.config.Cache.Read(ctx, func() error {
+		series, readErr = c.machine.readFamilies(leaving, homes, send)
+		return readErr
 	})
+	_, lacksPieces := errors.AsType[*mapped.Missing](readErr)
+	c.machine.bucketFails.Store(lacksPieces)
 	if err != nil {
 		return err
 	}

@@ -135,6 +135,8 @@ type Machine struct {
 	recentDeletions recentDeletions
 	recentRefusals  recentRefusals
 
+	// bucketFails says that the leader's last attempt to hand series over could not read their cold days.
+	bucketFails atomic.Bool
 	// A replica is confirmed once it, or a leader that it follows, has found that the shard has not gone back unawares.
 	// With rows it answers no read until then, unless it was serving when they began. These are no part of the state: see catchup.go.
 	confirmed, servedWithoutRows atomic.Bool

@@ -62,6 +62,8 @@ func (m *Machine) status(group replica.Status) Status {
 	}
 	closed, unconfirmed := group.Serving && shown.closed, m.isUnconfirmed(shown, group.Serving)
 	switch {
+	case closed && group.Leader && m.bucketFails.Load():
+		group.Serving, group.Problem = false, cmp.Or(group.Problem, whyBucketFails)
 	case closed:
 		group.Serving, group.Problem = false, cmp.Or(group.Problem, errCatchingUp.Error())
 	case group.Serving && unconfirmed:
