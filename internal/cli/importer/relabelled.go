@@ -126,9 +126,8 @@ func (w *writer) compareChanged(ctx context.Context, some []changed, p part, sto
 	}
 	for _, c := range some {
 		w.decoded = w.decoded[:0]
-		key := string(c.live.Bytes(nil))
-		has, hasErr := w.decode(live[key], true)
-		sentAsIs, err := w.decode(namesakes[key], false)
+		has, hasErr := w.decode(live.of(c.live), true)
+		sentAsIs, err := w.decode(namesakes.of(c.live), false)
 		if err := cmp.Or(hasErr, err); err != nil {
 			return err
 		}

@@ -47,6 +47,8 @@ func outlineOf(all []piece) outline {
 // storedSeries is what the cluster already has of a part, by the bytes of its labels.
 type storedSeries map[string][]piece
 
+func (s storedSeries) of(name labels.Labels) []piece { return s[string(name.Bytes(nil))] }
+
 // take removes a series, and returns its pieces.
 func (s storedSeries) take(name labels.Labels) []piece {
 	key := string(name.Bytes(nil))
