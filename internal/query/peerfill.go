@@ -199,7 +199,7 @@ func (n *Node) serveFill(call context.Context, asker string, body []byte) (reply
 	}
 	from := q.sources()
 	from.Reader.Refreshing, from.AwaitCore = true, n.unlessBusierThan(coreWaiters, from.AwaitCore)
-	part, err := root.QueryPart(ctx, p, g, from, account)
+	part, err := root.QueryPart(ctx, q.plan, g, from, account)
 	q.read.Request.Gone.Store(err != nil)
 	if err != nil || part.Table == nil {
 		return nil, err

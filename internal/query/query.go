@@ -94,6 +94,9 @@ func (n *Node) Plan(r Request) (*plan.Plan, error) {
 	options := n.config.Plan
 	options.Lookback, options.Finer = cmp.Or(r.Lookback, options.Lookback), r.Finer
 	options.Tenants = r.Tenants
+	if n.Watcher != nil { // Stores remember labels that no flag names any more.
+		options.ReplicaLabels = slices.Concat(options.ReplicaLabels, n.View().ReplicaLabels)
+	}
 	return plan.New(r.Text, r.Start, r.End, r.Step, options)
 }
 
@@ -155,7 +158,7 @@ func (n *Node) evaluateOnce(ctx context.Context, r Request, p *plan.Plan, how pi
 	if r.Linger > 0 && r.Rule && r.Strong {
 		from.Fuser = n.fuser
 	}
-	result, err := root.Query(ctx, p, from, account)
+	result, err := root.Query(ctx, q.plan, from, account)
 	q.read.Request.Gone.Store(err != nil)
 	if cause := context.Cause(ctx); err != nil && failure.KindOf(cause) == failure.Shed {
 		err = cause
@@ -195,6 +198,9 @@ func (n *Node) prepare(ctx context.Context, r Request, p *plan.Plan, how pinning
 	mint, maxt := p.Window()
 	read, err := n.begin(ctx, p, mint, maxt, r.End, r.Options, how, account)
 	if err != nil {
+		return nil, err
+	}
+	if p, err = p.WithReplicaLabels(read.View.ReplicaLabels); err != nil { // It may have been planned before the stores' first reports.
 		return nil, err
 	}
 	read.Steps = p.Grid.Len

@@ -49,6 +49,7 @@ func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o
 		account.SetLimits(n.config.Budgets(o.Tenants, n.config.Pool.Limits))
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account, Payer: o.Payer}
+	read.AnyBuild = p == nil || !read.Cached && p.IsForEngine()
 	read.Request.Begun.Store(how.tried > 0)
 	if 0 < how.tried && how.tried < mostPins { // It keeps its place in the queues, or its new pin would grow as old there as the last.
 		read.Request.Arrived = how.arrived

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"slices"
 
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
@@ -38,4 +39,9 @@ func (n *Node) handleLeads(_ context.Context, body []byte) ([]byte, error) {
 		return err
 	})
 	return wire.Marshal(&write.LeadAnswer{Senders: senders, Censuses: censuses, Moved: from.moved, History: from.history, Era: from.era.ID, InEra: from.era.Entries}), err
+}
+
+// hasCopies reports whether any of the store's shards has heard from an HA sender.
+func (n *Node) hasCopies() bool {
+	return slices.ContainsFunc(n.Shards(), func(r *shard.Replica) bool { return len(r.ReplicaLabels()) > 0 })
 }

@@ -52,7 +52,7 @@ func (n *Node) serveReads() {
 	n.config.Server.Handle(summary.Method, n.serveSummary)
 	n.config.Server.Share(summary.Method)
 	reads := scatter.New(n.config.Peers, n.config.Registerer)
-	reads.CheckFragment = plan.CheckEvaluator
+	reads.CheckFragment = func(fragment []byte) error { return plan.CheckEvaluator(fragment, n.hasCopies) }
 	reads.Serve(n.config.Server, n.config.Pool, n.scan)
 	scatter.ServePutOff(n.config.Server, n.queue.PutOff)
 }
@@ -252,6 +252,7 @@ func (f feedSource) Report(since map[int]int64) []feed.Replica {
 		report.Births, report.Children = status.Births, len(childrenOf(r.ID, status.Births))
 		report.ClockTrusted, report.DeletedAt, report.HAPending = r.ClockTrusted(), r.DeletedAt(), r.HAPending()
 		report.HasRows, report.GoneBack, report.Unconfirmed = r.Settings().HasRows, status.GoneBack, status.Serving && status.Unconfirmed
+		report.ReplicaLabels = r.ReplicaLabels()
 		stamp, asked := since[r.ID]
 		if report.Serving = report.Serving && asked; report.Serving {
 			for _, c := range r.ChangesSince(stamp) {

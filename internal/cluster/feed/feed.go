@@ -129,6 +129,8 @@ type Replica struct {
 	Changes []Change
 	// Summary is the version of its summary, or 0 if it has none.
 	Summary uint64
+	// ReplicaLabels are the names by which the shard's HA senders have ever named themselves. A store of cluster version 4 reports none.
+	ReplicaLabels []string
 
 	outvoted bool // set by the query node, which then uses nothing of it; see Watcher.vet
 	unproven bool // likewise; see Watcher.tooEarlyFor

@@ -118,7 +118,7 @@ func (r *Replica) proto() *feedpb.Replica {
 			Parent: uint32(b.Parent), Child: uint32(b.Child), First: uint64(b.Range.First), Last: uint64(b.Range.Last), Index: b.Index, Stamp: b.Stamp,
 		})
 	}
-	m.Changes = Changes(r.Changes).proto()
+	m.Changes, m.ReplicaLabels = Changes(r.Changes).proto(), convertTexts[[]byte](r.ReplicaLabels)
 	return m
 }
 
@@ -156,6 +156,7 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 		hashes := topology.Range{First: topology.Hash(b.First), Last: topology.Hash(b.Last)}
 		r.Births = append(r.Births, topology.Birth{Parent: int(b.Parent), Child: int(b.Child), Range: hashes, Index: b.Index, Stamp: b.Stamp})
 	}
+	r.ReplicaLabels = convertTexts[string](m.ReplicaLabels)
 	r.Changes, err = changesOf(m.Changes)
 	return err
 }

@@ -31,6 +31,8 @@ type View struct {
 	Seal, SealedThrough int64
 	// Hindsight is the greatest of any shard: see Progress.
 	Hindsight int64
+	// ReplicaLabels has those of all replicas.
+	ReplicaLabels []string
 	// Present is the earliest of the shards' clocks, as last reported.
 	Present int64
 	// Due is the stamp before which a timely write may have been acknowledged so long ago that it must show. Unlike
@@ -155,6 +157,9 @@ func (w *Watcher) View() *View {
 	return w.currentView()
 }
 
+// HasCopies reports whether any shard has heard from an HA sender.
+func (v *View) HasCopies() bool { return v.Hindsight > 0 || len(v.ReplicaLabels) > 0 }
+
 // youngView returns the last view if that may still be handed out, or else nil. It needs no lock.
 func (w *Watcher) youngView() *View {
 	v := w.view.Load()
@@ -252,6 +257,11 @@ func (w *Watcher) build(now time.Time) *View {
 		for _, r := range s.replicas {
 			add(&r)
 			v.Uptime = v.Uptime.join(r.Uptime)
+			for _, name := range r.ReplicaLabels {
+				if !slices.Contains(v.ReplicaLabels, name) {
+					v.ReplicaLabels = append(v.ReplicaLabels, name)
+				}
+			}
 		}
 		for _, shard := range s.placed {
 			if !s.has(shard) {

@@ -106,6 +106,8 @@ type Fragment struct {
 	// First is the shard that gives the rows, errors and warnings which need no series: the lowest that is asked. Series without
 	// hashed labels are on shard 0, so that is asked if any of them can match. Any other needs cluster version 4.
 	First int
+	// MergesAlike asks only stores that have this build's rule for the series of HA groups. Only the dispatch.Read that sends it sets it.
+	MergesAlike bool
 
 	// These are not sent.
 	Skip     topology.ShardSet // shards that are known to have none of its series

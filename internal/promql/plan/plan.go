@@ -142,6 +142,9 @@ func New(text string, start, end, step int64, o Options) (*Plan, error) {
 // ForEngine returns a plan that leaves all of p's query to Prometheus's engine.
 func (p *Plan) ForEngine() (*Plan, error) { return newPlan(p.Text, p.span, p.options, forEngine) }
 
+// IsForEngine reports whether ForEngine has returned p.
+func (p *Plan) IsForEngine() bool { return p.goal == forEngine }
+
 // ForWarnings returns a plan of the same values as p's, whose sums warn in the query's order. It is dearer, and the cache keeps less of it.
 func (p *Plan) ForWarnings() (*Plan, error) { return newPlan(p.Text, p.span, p.options, forWarnings) }
 

@@ -30,8 +30,21 @@ func (p *Plan) filters(m *labels.Matcher) bool {
 	return !strings.HasPrefix(m.Name, model.ReservedLabelPrefix) && !p.namesSender(m)
 }
 
-func (p *Plan) namesSender(m *labels.Matcher) bool {
-	return slices.Contains(p.options.ReplicaLabels, m.Name)
+func (p *Plan) namesSender(m *labels.Matcher) bool { return p.IsReplicaLabel(m.Name) }
+
+// IsReplicaLabel reports whether a label names the senders of HA groups. Matchers of it do not divide a selector's series.
+func (p *Plan) IsReplicaLabel(name string) bool {
+	return slices.Contains(p.options.ReplicaLabels, name)
+}
+
+// WithReplicaLabels returns a plan of the same query that knows of these too. That is p if it has them all.
+func (p *Plan) WithReplicaLabels(names []string) (*Plan, error) {
+	if !slices.ContainsFunc(names, func(name string) bool { return !p.IsReplicaLabel(name) }) {
+		return p, nil
+	}
+	options := p.options
+	options.ReplicaLabels = slices.Concat(options.ReplicaLabels, names)
+	return newPlan(p.Text, p.span, options, p.goal)
 }
 
 func (p *Plan) selectsSender(node parser.Node) bool {

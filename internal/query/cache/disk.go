@@ -168,8 +168,8 @@ func (f *folder) load(ctx context.Context) (dropped int) {
 
 // loadFile reports whether the file stays.
 func (f *folder) loadFile(ctx context.Context, item os.DirEntry, deadline time.Time) bool {
-	key, t, ends, err := f.read(item)
-	confirmed := err == nil && f.confirm(ctx, t, ends, deadline)
+	key, t, ends, mergesAlike, err := f.read(item)
+	confirmed := err == nil && f.confirm(ctx, t, ends, deadline) && (mergesAlike || !f.view().HasCopies())
 	if ctx.Err() != nil {
 		return true // The node is stopping, and hears no more of the shards.
 	}
@@ -327,18 +327,18 @@ func (f *folder) write(key entryKey, t *entry) error {
 	return err
 }
 
-func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _ error) {
+func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, mergesAlike bool, _ error) {
 	if info, err := item.Info(); err != nil || info.Size() > f.Largest() {
-		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
+		return entryKey{}, nil, nil, false, cmp.Or(err, wire.ErrMalformed)
 	}
 	content, err := os.ReadFile(filepath.Join(f.dir, item.Name()))
 	end := len(content) - 8
 	if err != nil || end < 0 || xxhash.Sum64(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
-		return entryKey{}, nil, nil, cmp.Or(err, wire.ErrMalformed)
+		return entryKey{}, nil, nil, false, cmp.Or(err, wire.ErrMalformed)
 	}
 	d := wire.NewDecoder(content[:end])
 	if d.Byte() != fileFormat {
-		return entryKey{}, nil, nil, wire.ErrMalformed
+		return entryKey{}, nil, nil, false, wire.ErrMalformed
 	}
 	evaluator, writer := d.Int(), d.String()
 	ends = feed.DecodeEnds(d)
@@ -348,7 +348,7 @@ func (f *folder) read(item os.DirEntry) (_ entryKey, _ *entry, ends feed.Ends, _
 	}
 	t.basis.retention = retention.Demand(d.Take(len(d.B)))
 	if err := d.Finish(); err != nil || !f.origin.inherits(writer, evaluator, text, t.table) {
-		return entryKey{}, nil, nil, cmp.Or(err, errOtherOrigin)
+		return entryKey{}, nil, nil, false, cmp.Or(err, errOtherOrigin)
 	}
-	return entryKeyOf(text, t.table.Grid), t, ends, nil
+	return entryKeyOf(text, t.table.Grid), t, ends, plan.MergesAlike(evaluator), nil
 }

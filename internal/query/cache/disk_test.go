@@ -350,3 +350,32 @@ func TestFilesThatTheCacheDidNotWriteStay(t *testing.T) {
 		require.FileExists(t, filepath.Join(dir, name))
 	}
 }
+
+func TestAnotherRuleForHAGroupsKeepsTheFilesOnlyWithoutCopies(t *testing.T) {
+	before := plan.EvaluatorVersion
+	for plan.MergesAlike(before) {
+		before--
+	}
+	for _, replicaLabels := range [][]string{nil, {"replica"}} {
+		w, g, dir := newWorld(), steps.Range(0, 1000, 10), t.TempDir()
+		f := w.restartAs(dir, Origin{"ours", "1.0.0"})
+		w.computes(t, g)
+		require.NoError(t, f.save(t.Context()))
+		for _, name := range filesIn(t, dir) {
+			content, err := os.ReadFile(name)
+			require.NoError(t, err)
+			content[1], content = byte(before), content[:len(content)-8]
+			require.NoError(t, os.WriteFile(name, binary.LittleEndian.AppendUint64(content, xxhash.Sum64(content)), 0o640))
+		}
+
+		w.Cache = New(w.limit, time.Hour, nil)
+		view := func() *feed.View {
+			v := w.view()
+			v.ReplicaLabels = replicaLabels
+			return v
+		}
+		f = &folder{w.Cache, dir, Origin{"ours", "1.1.0"}, view, map[entryKey]file{}}
+		f.load(t.Context())
+		require.Equal(t, len(replicaLabels)*g.Len, w.computes(t, g))
+	}
+}

@@ -48,7 +48,7 @@ func (c *Cache) FindOnTime(r Reader, key plan.Key, g steps.Grid, separates func(
 		kept.used, kept.uses = monotonic.Now(), kept.uses+1
 	}
 	c.mu.Unlock()
-	if kept != nil {
+	if kept != nil && separates(kept.onTime.Late.Name) { // which may have become a replica label
 		o, ok := kept.onTime, false
 		if o.Version, ok = kept.answers(r.judging(), key.Narrow(o.Matcher(labels.MatchNotEqual)), g); ok {
 			return o, true

@@ -38,14 +38,16 @@ type Read struct {
 	Strong bool // the pin has every write that was acknowledged before the request began
 	// Unrelated says that each of its fragments is an answer by itself, so one that finds no replica at the pin may read another state.
 	Unrelated bool
-	Mark      feed.Mark // of the writes that it has caught up with, if any
-	Cached    bool      // whether it may use and fill caches
-	Request   *admit.Request
-	Steps     int           // of the whole query
-	Linger    time.Duration // see scatter.Job
-	Account   *budget.Account
-	Payer     *running.Query      // is charged for all that it sends; may be nil
-	Spend     func(time.Duration) // unless it is nil, is told the stores' price of each stage
+	// AnyBuild says that it reads only samples and labels, for no cache, so stores may merge the series of HA groups by the rule of any build.
+	AnyBuild bool
+	Mark     feed.Mark // of the writes that it has caught up with, if any
+	Cached   bool      // whether it may use and fill caches
+	Request  *admit.Request
+	Steps    int           // of the whole query
+	Linger   time.Duration // see scatter.Job
+	Account  *budget.Account
+	Payer    *running.Query      // is charged for all that it sends; may be nil
+	Spend    func(time.Duration) // unless it is nil, is told the stores' price of each stage
 
 	mu     sync.Mutex
 	stats  Stats
@@ -117,7 +119,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 		return Result{}, err
 	}
 	pin, asked := r.Pin, r.Asked(f)
-	job := scatter.Job{Fragment: encodeFor(asked.First(), *f), Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Only: asked, Bulky: f.IsBulky()}
+	job := scatter.Job{Fragment: r.encodeFor(asked.First(), *f), Demand: r.Demand, Pins: pin.Shards, Layout: pin.Layout, Linger: r.Linger, SizeOnly: f.SizeOnly, Only: asked, Bulky: f.IsBulky()}
 	if mint, _ := f.Window(); f.Root != nil {
 		job.Cold = r.View.MayBeCold(mint)
 	}
@@ -128,7 +130,7 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	if missed, ok := errors.AsType[scatter.PinMissed](err); ok && r.Unrelated && (!r.Strong || missed.Miss == scatter.OtherRange) {
 		r.FellBehind()
 		job.Pins, job.Layout, job.GetReadIndexes = nil, nil, r.Strong
-		job.Fragment, job.Only, asked = encodeFor(0, *f), topology.ShardSet{}, r.layout().Set() // No summary is of that state.
+		job.Fragment, job.Only, asked = r.encodeFor(0, *f), topology.ShardSet{}, r.layout().Set() // No summary is of that state.
 		result, sent, err = r.run(ctx, f, job)
 		pin = &feed.Pin{AsOf: result.AsOf, At: sent}
 	}
@@ -159,9 +161,9 @@ func (r *Read) Scatter(ctx context.Context, f *plan.Fragment) (Result, error) {
 	return Result{result.Partial, result.Count, result.Price, version, result.NetworkBytes, bearingOf(result, asked.Len())}, nil
 }
 
-func encodeFor(first int, f plan.Fragment) []byte {
+func (r *Read) encodeFor(first int, f plan.Fragment) []byte {
 	var e wire.Encoder
-	f.First = first
+	f.First, f.MergesAlike = first, !r.AnyBuild && r.View.HasCopies()
 	f.Encode(&e)
 	return e.B
 }

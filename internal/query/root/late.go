@@ -22,7 +22,8 @@ func (r *root) computeMissing(ctx context.Context, n *plan.Node, g steps.Grid) (
 	if !n.Merges() || !r.pushes(n) || n.IsQuantile() { // whose partial has every value
 		return r.compute(ctx, n, g)
 	}
-	onTime, ok := r.from.Cache.FindOnTime(r.from.Reader, *n.Key, g, n.Separates)
+	separates := func(label string) bool { return n.Separates(label) && !r.plan.IsReplicaLabel(label) }
+	onTime, ok := r.from.Cache.FindOnTime(r.from.Reader, *n.Key, g, separates)
 	if !ok || len(n.TimeRanges(onTime.Grid)) > 1 {
 		return r.compute(ctx, n, g)
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/query/querytest"
+	"github.com/fanoutdb/fanout/internal/storage/pairs"
+	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/suite"
 )
 
@@ -99,4 +101,33 @@ func TestOnlyTheLateSeriesAreReadAgain(t *testing.T) {
 	require.Equal(t, []string{`[region!="near"]`, `[region="near"]`}, reads(all), "another sender is late")
 	write("near far", 17)
 	require.Equal(t, []string{`[]`}, reads(all), "both are")
+}
+
+// A matcher of a replica label also selects a pair's copy, and its opposite the merged pair.
+func TestLateSeriesAreNotReadApartByAReplicaLabel(t *testing.T) {
+	c := querytest.New(t, 3, 0)
+	c.Options.ReplicaLabels = []string{"replica"}
+	write := func(name, value string, minutes ...int64) {
+		var batch []promql.Sample
+		for _, minute := range minutes {
+			for host := range 5 {
+				batch = append(batch, promql.Sample{Metric: labels.FromStrings("__name__", "load", "host", fmt.Sprint(host), name, value), T: minute * 60_000, F: 1})
+			}
+		}
+		c.Load(batch)
+	}
+	write(pairs.StoredLabel, pairs.SourceOf("", nil, []labels.Label{{Name: "replica", Value: "a"}}).Value(), 0, 5, 10, 15, 20, 25)
+	for _, shard := range c.Shards {
+		shard.Samples.SetTurns(&samples.Turns{ReplicaLabels: c.Options.ReplicaLabels})
+	}
+	q := suite.Query{Text: `sum(load)`, End: 30 * 60_000, Step: 60_000}
+	_, err := c.Ask(q)
+	require.NoError(t, err)
+	write("replica", "a", 1)
+	got, err := c.Ask(q)
+	require.NoError(t, err)
+	c.Uncached = true
+	want, err := c.Ask(q)
+	require.NoError(t, err)
+	require.Equal(t, want.Value.String(), got.Value.String())
 }

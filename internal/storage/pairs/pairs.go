@@ -8,8 +8,8 @@
 // Turns are stored, so what a Ledger derives can change only with the cluster's version. Merge runs when a query reads.
 package pairs
 
-// RuleVersion must rise with any change to what Merge picks. Stores keep tables of merged series, and use none of another version.
-const RuleVersion = 4
+// RuleVersion must rise with any change to what Merge picks, and plan.EvaluatorVersion with it. Stores keep tables of merged series, and use none of another version.
+const RuleVersion = 5
 
 // Times are in milliseconds.
 const (

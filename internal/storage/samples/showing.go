@@ -57,6 +57,11 @@ func (v *View) picksSender(m *labels.Matcher) bool {
 	return isSenderless(m) || v.isReplicaLabel(m.Name) && !matcher.Matches("")
 }
 
+// NamesSender reports whether a selector has any matcher of a replica label. One that the empty value satisfies selects all senders' copies.
+func (v *View) NamesSender(ms []*labels.Matcher) bool {
+	return v.turns != nil && slices.ContainsFunc(ms, func(m *labels.Matcher) bool { return isSenderless(m) || v.isReplicaLabel(m.Name) })
+}
+
 // isReplicaLabel reports whether any sender of the shard's copies has named itself by a label.
 func (v *View) isReplicaLabel(name string) bool {
 	return slices.Contains(v.turns.ReplicaLabels, name)

@@ -125,7 +125,7 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		return err
 	}
 	for _, matchers := range d.Selectors {
-		if view.Turns() != nil && !view.For(matchers).Merges() {
+		if view.NamesSender(matchers) {
 			return nil, nil, failure.New(failure.BadData, "a deletion takes all HA senders' copies of a series: leave the replica label out of match[]")
 		}
 		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return selectWithStandIns(view, matchers, scope) }); err != nil {

@@ -61,6 +61,16 @@ func (r *Replica) Leads(groups []uint64) (senders []string) {
 	return senders
 }
 
+// ReplicaLabels returns the names by which any HA senders have named themselves, in order.
+func (r *Replica) ReplicaLabels() []string {
+	view := r.machine.db.View()
+	defer view.Close()
+	if turns := view.Turns(); turns != nil {
+		return turns.ReplicaLabels
+	}
+	return nil
+}
+
 // Census counts the targets that the senders of some groups have had lately.
 func (r *Replica) Census(groups []uint64) (pairs.Censuses, error) {
 	const lately, mostCopies = 5 * 60_000, 20_000

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -263,4 +264,19 @@ func TestADeletionKeepsAllCopiesIfOneHasJustBeenWrittenTo(t *testing.T) {
 	surveyed, entry := l.deletionOf("m", math.MinInt64, l.now-1, math.MaxUint32)
 	require.NotNil(t, surveyed.Straddler)
 	require.Zero(t, l.commit(entry).deleted.GetSeries())
+}
+
+func TestADeletionTakesNoMatcherOfAReplicaLabel(t *testing.T) {
+	l := newestLeader(t)
+	l.scrape("x", 20*second, senderA, senderB)
+	for _, selector := range []string{`{replica="b"}`, `x{replica!="a"}`, `x{replica=~"b|"}`, `x{replica=""}`} {
+		_, _, err := l.survey(Deletion{Selectors: selectorsOf(t, selector), MinT: math.MinInt64, MaxT: math.MaxInt64}, math.MaxUint32, nil)
+		require.ErrorContains(t, err, "leave the replica label out", selector)
+	}
+}
+
+func selectorsOf(t *testing.T, texts ...string) [][]*labels.Matcher {
+	selectors, err := parser.NewParser(parser.Options{}).ParseMetricSelectors(texts)
+	require.NoError(t, err)
+	return selectors
 }

@@ -336,6 +336,7 @@ type Replica struct {
 	HasRows         bool                   `protobuf:"varint,31,opt,name=has_rows,json=hasRows,proto3" json:"has_rows,omitempty"`
 	GoneBack        bool                   `protobuf:"varint,32,opt,name=gone_back,json=goneBack,proto3" json:"gone_back,omitempty"`
 	Unconfirmed     bool                   `protobuf:"varint,39,opt,name=unconfirmed,proto3" json:"unconfirmed,omitempty"`
+	ReplicaLabels   [][]byte               `protobuf:"bytes,250,rep,name=replica_labels,json=replicaLabels,proto3" json:"replica_labels,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -550,6 +551,13 @@ func (x *Replica) GetUnconfirmed() bool {
 		return x.Unconfirmed
 	}
 	return false
+}
+
+func (x *Replica) GetReplicaLabels() [][]byte {
+	if x != nil {
+		return x.ReplicaLabels
+	}
+	return nil
 }
 
 type Birth struct {
@@ -1271,7 +1279,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
 	"QuietEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x0f\x10\x10\"\x9f\x06\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01J\x04\b\x0f\x10\x10\"\xc7\x06\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\bR\x06leader\x12\x18\n" +
@@ -1302,7 +1310,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"ha_pending\x18\x1e \x01(\bR\thaPending\x12\x19\n" +
 	"\bhas_rows\x18\x1f \x01(\bR\ahasRows\x12\x1b\n" +
 	"\tgone_back\x18  \x01(\bR\bgoneBack\x12 \n" +
-	"\vunconfirmed\x18' \x01(\bR\vunconfirmed\"\x8b\x01\n" +
+	"\vunconfirmed\x18' \x01(\bR\vunconfirmed\x12&\n" +
+	"\x0ereplica_labels\x18\xfa\x01 \x03(\fR\rreplicaLabels\"\x8b\x01\n" +
 	"\x05Birth\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\rR\x06parent\x12\x14\n" +
 	"\x05child\x18\x02 \x01(\rR\x05child\x12\x14\n" +
