@@ -100,6 +100,8 @@ func (r *request) leaveOut(s *sample, reason write.Reason, p *part) {
 	r.exemplars.noteLeftOut(r.sentAs(&r.series[s.series]), reason)
 	switch {
 	case yielded:
+	case reason == write.HolderLags:
+		r.resend = errHolderLags
 	case reason == write.Conflict && r.ruler:
 		r.conflict = true
 	case reason == write.Deleted && r.ruler: // An evaluation has been made again, and what it had stored stays deleted.

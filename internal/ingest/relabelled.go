@@ -1,9 +1,13 @@
 package ingest
 
 import (
+	"errors"
+
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 )
+
+var errHolderLags = errors.New("relabelling gives a series the labels of an earlier one, whose last samples have yet to arrive: send these samples again")
 
 // sentAsBytes is what a request holds for each series up to the last that relabelling has changed, with the slack of a growing slice.
 const sentAsBytes = 10
@@ -25,7 +29,7 @@ func (l *shardQueue) relabelledOf(parts []*part) *write.Relabelled {
 	if l.backfill || l.router.version() < version.V5 {
 		return nil
 	}
-	list, first := new(write.Relabelled), 0
+	list, first, exemplars := new(write.Relabelled), 0, 0
 	for _, p := range parts {
 		if len(p.request.sentHashes) > 0 {
 			for n, s := range p.samples() {
@@ -35,6 +39,16 @@ func (l *shardQueue) relabelledOf(parts []*part) *write.Relabelled {
 			}
 		}
 		first += p.records
+		for _, i := range p.exemplars {
+			sent := &p.request.exemplars
+			if sent.forNode {
+				break
+			}
+			if hash := p.request.sentHash(sent.list[i].series); hash != 0 {
+				list.Exemplars, list.ExemplarsSentAs = append(list.Exemplars, uint32(exemplars)), append(list.ExemplarsSentAs, hash)
+			}
+			exemplars++
+		}
 	}
 	return list
 }

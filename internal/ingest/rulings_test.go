@@ -1,6 +1,8 @@
 package ingest
 
 import (
+	"fmt"
+	"math"
 	"net/http"
 	"slices"
 	"testing"
@@ -12,6 +14,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/upgrade"
+	"github.com/fanoutdb/fanout/internal/store/shard"
 
 	"github.com/prometheus/prometheus/model/value"
 )
@@ -62,5 +65,45 @@ func TestAPairIsRuledOnUntilTheUpgradeIsFinished(t *testing.T) {
 		require.True(t, hasGroups())
 		time.Sleep(12 * time.Minute)
 		require.False(t, hasGroups(), "the rulings have the labels of targets, which no deletion would take for good")
+	})
+}
+
+// Some target's state changes every 3 s, so the standby always has a sample that is set aside.
+func TestSamplesThatAreSetAsideAreSoonDecidedAfterAnUpgrade(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c, began := startClusterAt(t, version.V3), time.Now()
+		states := map[string]string{}
+		scrapeFor := func(d time.Duration) {
+			for end := time.Now().Add(d); time.Now().Before(end); {
+				for _, sender := range []string{"a", "b"} {
+					time.Sleep(time.Until(time.Now().Truncate(7500 * time.Millisecond).Add(7500 * time.Millisecond)))
+					var series []prompb.TimeSeries
+					for i := range 20 {
+						add := func(state string, v float64) {
+							s := point(fmt.Sprint(i), time.Now().UnixMilli(), v)
+							if s.Labels = append(s.Labels, prompb.Label{Name: "job", Value: "app"}); state != "" {
+								s.Labels[0].Value, s.Labels = "state", append(s.Labels, prompb.Label{Name: "v", Value: state})
+							}
+							series = append(series, s)
+						}
+						state, key := fmt.Sprint((int(time.Since(began).Seconds())+3*i)/60), fmt.Sprint(sender, i)
+						add("", 1)
+						add(state, 1)
+						if last := states[key]; last != "" && last != state {
+							add(last, math.Float64frombits(value.StaleNaN))
+						}
+						states[key] = state
+					}
+					c.write(from("east", sender, series...)...)
+				}
+			}
+		}
+		pending := func() bool { return slices.ContainsFunc(c.Stores[0].Shards(), (*shard.Replica).HAPending) }
+		scrapeFor(time.Minute)
+		require.True(t, pending())
+		require.NoError(t, c.router.admin.RaiseVersion(t.Context(), c.watch("query-1"), version.V5))
+		require.NoError(t, c.router.leaders.Peers.Version().Raise(version.V5))
+		scrapeFor(time.Minute)
+		require.False(t, pending())
 	})
 }

@@ -3,6 +3,8 @@ package ha
 import (
 	"bytes"
 	"slices"
+
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // The samples of a plea wait in the book, as a parcel, for as long as a takeover may last. A query node then probes for them
@@ -33,8 +35,15 @@ func (b *Book) appealOf(p *Plea) appeal {
 	return a
 }
 
-// isPressed reports whether the samples would be sealed if they waited any longer.
+// afterUpgrade is the longest that samples wait once the cluster stores every sender's.
+const afterUpgrade = 45_000
+
+// isPressed reports whether the samples would be sealed if they waited any longer, or if no more can be learned of them.
+// After an upgrade the book hears of no sender, so it only leaves the other sender's scrape the time to be stored.
 func (a appeal) isPressed() bool {
+	if a.now.Version >= version.V5 && a.state.Stamp >= a.last+min(a.takeover(), afterUpgrade) {
+		return true
+	}
 	seal := a.comingSeal()
 	return a.first <= seal+min(max((a.state.Stamp-seal)/4, comebackWait), Lookback)
 }

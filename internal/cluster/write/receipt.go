@@ -30,9 +30,11 @@ const (
 
 	// Merged means that relabelling has given the series the labels of another, or another its labels. It needs cluster version 5.
 	Merged = Full + 1
+	// HolderLags means that the other series may have ended in time, but its samples are late: send it again.
+	HolderLags = Merged + 1
 
 	// Reasons is one more than the last.
-	Reasons = Merged + 1
+	Reasons = HolderLags + 1
 )
 
 // LimitReason returns the reason that stands for one limit on series.

@@ -23,11 +23,13 @@ const (
 
 // Relabelled lists the records of a batch whose labels a tenant's rules have changed.
 type Relabelled struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []uint32               `protobuf:"varint,1,rep,packed,name=records,proto3" json:"records,omitempty"`              // their numbers, in ascending order
-	SentAs        []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // beside records: a hash of the labels before the change, which is never 0
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Records         []uint32               `protobuf:"varint,1,rep,packed,name=records,proto3" json:"records,omitempty"`              // their numbers, in ascending order
+	SentAs          []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // beside records: a hash of the labels before the change, which is odd
+	Exemplars       []uint32               `protobuf:"varint,3,rep,packed,name=exemplars,proto3" json:"exemplars,omitempty"`          // likewise, of the batch's exemplars
+	ExemplarsSentAs []uint64               `protobuf:"fixed64,4,rep,packed,name=exemplars_sent_as,json=exemplarsSentAs,proto3" json:"exemplars_sent_as,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Relabelled) Reset() {
@@ -74,15 +76,31 @@ func (x *Relabelled) GetSentAs() []uint64 {
 	return nil
 }
 
+func (x *Relabelled) GetExemplars() []uint32 {
+	if x != nil {
+		return x.Exemplars
+	}
+	return nil
+}
+
+func (x *Relabelled) GetExemplarsSentAs() []uint64 {
+	if x != nil {
+		return x.ExemplarsSentAs
+	}
+	return nil
+}
+
 var File_internal_cluster_write_relabelled_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_write_relabelled_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/write/relabelled.proto\x12\ffanout.write\"?\n" +
+	"'internal/cluster/write/relabelled.proto\x12\ffanout.write\"\x89\x01\n" +
 	"\n" +
 	"Relabelled\x12\x18\n" +
 	"\arecords\x18\x01 \x03(\rR\arecords\x12\x17\n" +
-	"\asent_as\x18\x02 \x03(\x06R\x06sentAsB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
+	"\asent_as\x18\x02 \x03(\x06R\x06sentAs\x12\x1c\n" +
+	"\texemplars\x18\x03 \x03(\rR\texemplars\x12*\n" +
+	"\x11exemplars_sent_as\x18\x04 \x03(\x06R\x0fexemplarsSentAsB3Z1github.com/fanoutdb/fanout/internal/cluster/writeb\x06proto3"
 
 var (
 	file_internal_cluster_write_relabelled_proto_rawDescOnce sync.Once

@@ -3,8 +3,10 @@ package decode
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/prometheus/prometheus/model/relabel"
 
@@ -177,6 +179,10 @@ func (r *relabelling) AddExemplar(e exemplars.Exemplar) {
 }
 
 func (r *relabelling) Describe(e metadata.Entry, ofSeries bool) {
+	if ofSeries && r.fate == changed && e.Name != "" { // The family's name lacks a suffix such as _bucket.
+		suffix := strings.TrimPrefix(samples.KeyValue(r.sent.Key, model.MetricNameLabel), e.Name)
+		e.Name = strings.Clone(strings.TrimSuffix(samples.KeyValue(r.result.Key, model.MetricNameLabel), suffix))
+	}
 	if !ofSeries || !r.isLeftOut() {
 		r.Sink.Describe(e, ofSeries)
 	}

@@ -21,9 +21,9 @@ import (
 // storingSink lists each sample by its series' key.
 type storingSink struct {
 	resultSink
-	key             string
-	stored, refused []string
-	sentAs          []uint64
+	key                        string
+	stored, refused, described []string
+	sentAs                     []uint64
 }
 
 func (s *storingSink) StartSeries(series *Series) error {
@@ -38,7 +38,7 @@ func (s *storingSink) Add(t int64, _ float64, _ []byte) error {
 
 func (s *storingSink) Invalid(describe func() string) { s.refused = append(s.refused, describe()) }
 
-func (*storingSink) Describe(metadata.Entry, bool) {}
+func (s *storingSink) Describe(e metadata.Entry, _ bool) { s.described = append(s.described, e.Name) }
 
 func relabellerOf(t testing.TB, rules string, dropLabels ...string) *Relabeller {
 	var configs []*relabel.Config
@@ -143,6 +143,16 @@ func TestRulesSeeTheTenantsName(t *testing.T) {
 	require.Equal(t, want.stored, got.stored)
 	require.Zero(t, got.sentAs[0])
 	require.Equal(t, Dropped{Floats: 1}, dropped)
+}
+
+func TestASeriesMetadataFollowsItsNewName(t *testing.T) {
+	out := new(storingSink)
+	sink := relabellerOf(t, "[{source_labels: [__name__], regex: old(.*), target_label: __name__, replacement: new$1}]").Before(out, new(Dropped))
+	d := New(sink, Source{Version: version.Newest})
+	for _, name := range []string{"old", "old_bucket", "kept"} {
+		require.NoError(t, d.Add(&Sample{Labels: []labels.Label{{Name: "__name__", Value: name}}, Metadata: metadata.Entry{Name: strings.TrimSuffix(name, "_bucket"), Type: "histogram"}}))
+	}
+	require.Equal(t, []string{"new", "new", "kept"}, out.described)
 }
 
 func TestAtVersion5ClaimsOnlyKeepOutWhatTheyDidBefore(t *testing.T) {

@@ -40,7 +40,9 @@ func (a *entryWriter) storeExemplars() error {
 	limit, view := a.exemplarLimit(), a.db.View()
 	defer view.Close()
 	var key []byte
+	number := -1
 	for item := range exemplars.Items(a.Exemplars) {
+		number++
 		id, known := view.Lookup((*samples.Digest)(item.Series))
 		if !known {
 			a.receipt.Fence = cmp.Or(a.receipt.Fence, &write.Fence{Epoch: a.fence.epoch})
@@ -49,8 +51,12 @@ func (a *entryWriter) storeExemplars() error {
 		if !known || a.refused[id] || item.T > a.stamp+a.maxAhead {
 			continue
 		}
+		isRivals, err := a.isRivals(number, id)
+		if err != nil {
+			return err
+		}
 		key = view.AppendKey(key[:0], id)
-		if a.Backfill || !a.tombstones.cover(id, key, item.T) {
+		if !isRivals && (a.Backfill || !a.tombstones.cover(id, key, item.T)) {
 			a.exemplars.Add(exemplars.Item{Series: key, Serial: uint32(id), Exemplar: item.Exemplar}, limit)
 		}
 	}

@@ -20,11 +20,14 @@ const (
 	asSent = 0
 	// lookback is how long a series outlives its last sample in PromQL, unless that is a stale marker.
 	lookback = 5 * 60_000
-	// together is the usual longest scrape interval. A series that begins less than this before the holder is taken for its rival.
+	// together is the usual longest scrape interval. A series that begins less than this before the first holder is taken for its rival.
 	together = 60_000
 	// mostTenures bounds a hold. Times before the last of that many are closed.
 	mostTenures = 8
 )
+
+// An origin is the low half of such a hash.
+type origin uint32
 
 // A life is twice the time of the latest of some samples, plus 1 if that is a stale marker.
 type life int64
@@ -51,10 +54,13 @@ func (l life) end() int64 {
 
 // A tenure is the time in which one hash has a series. It ends with its samples' life, or where the next begins.
 type tenure struct {
-	sentAs       uint64
-	first        int64
-	last, rivals life
-	barred       int64 // the latest time at which a sample of this hash may have been refused
+	sentAs origin
+	first  int64
+	last   life
+	barred int64 // the latest time at which a sample of this hash may have been refused
+
+	lastRival           origin
+	rivals, otherRivals life // those of the last one, and of all before it
 }
 
 // A hold says whose samples a series takes. Taking a sample in again changes nothing, so an entry may be applied again.
@@ -63,10 +69,13 @@ type hold struct {
 	since   int64    // earlier times are closed to all
 	// All refused samples lie between these. A late copy of one must not be stored.
 	refusedFrom, refusedTo int64
+	// A successor is put off until this stamp, if the holder gets no further than awaited.
+	awaitedUntil int64
+	awaited      life
 }
 
 func newHold() hold {
-	return hold{since: math.MinInt64, refusedFrom: math.MaxInt64, refusedTo: math.MinInt64}
+	return hold{since: math.MinInt64, refusedFrom: math.MaxInt64, refusedTo: math.MinInt64, awaited: noLife}
 }
 
 type ruling uint8
@@ -88,7 +97,7 @@ func (h *hold) at(t int64) (current *tenure, next int) {
 }
 
 // rule takes in a sample, unless it is of a rival.
-func (h *hold) rule(sentAs uint64, sample life, isCopy bool) ruling {
+func (h *hold) rule(sentAs origin, sample life, isCopy bool) ruling {
 	t := sample.last()
 	current, next := h.at(t)
 	mayBeRefused := h.refusedFrom <= t && t <= h.refusedTo
@@ -97,7 +106,7 @@ func (h *hold) rule(sentAs uint64, sample life, isCopy bool) ruling {
 		return mayBeResent
 	case current != nil && current.sentAs == sentAs:
 		current.last = max(current.last, sample)
-		contested := isCopy && sentAs != asSent && !sample.isMarker() && t <= current.rivals.end()
+		contested := isCopy && sentAs != asSent && !sample.isMarker() && t <= max(current.rivals.end(), current.otherRivals.end())
 		if contested || mayBeRefused && t <= current.barred {
 			return mayBeResent
 		}
@@ -115,10 +124,10 @@ func (h *hold) rule(sentAs uint64, sample life, isCopy bool) ruling {
 		later := &h.tenures[next]
 		later.first, later.barred = t, max(later.barred, min(h.refusedTo, later.first-1))
 		return holds
-	case next < len(h.tenures) && h.tenures[next].first-t < together, next == 0 && len(h.tenures) == mostTenures:
+	case next == 0 && len(h.tenures) > 0 && (h.tenures[0].first-t < together || len(h.tenures) == mostTenures):
 		return isRival
 	}
-	h.tenures = slices.Insert(h.tenures, next, tenure{sentAs: sentAs, first: t, last: sample, rivals: noLife, barred: h.refusedTo})
+	h.tenures = slices.Insert(h.tenures, next, tenure{sentAs: sentAs, first: t, last: sample, rivals: noLife, otherRivals: noLife, barred: h.refusedTo})
 	if len(h.tenures) > mostTenures {
 		h.closeBefore(h.tenures[1].first)
 	}
@@ -126,15 +135,20 @@ func (h *hold) rule(sentAs uint64, sample life, isCopy bool) ruling {
 }
 
 // noteRefused follows the refusal of a sample.
-func (h *hold) noteRefused(sentAs uint64, sample life) {
+func (h *hold) noteRefused(sentAs origin, sample life) {
 	t := sample.last()
 	h.refusedFrom, h.refusedTo = min(h.refusedFrom, t), max(h.refusedTo, t)
 	switch current, _ := h.at(t); {
 	case current == nil:
 	case current.sentAs == sentAs:
 		current.barred = max(current.barred, t)
-	default:
+	case current.lastRival == sentAs:
 		current.rivals = max(current.rivals, sample)
+	default: // One rival's marker says nothing of another.
+		if current.rivals.end() > current.otherRivals.end() {
+			current.otherRivals = current.rivals
+		}
+		current.lastRival, current.rivals = sentAs, sample
 	}
 }
 
@@ -146,15 +160,8 @@ func (h *hold) closeBefore(t int64) {
 	}
 }
 
-// end returns the last time at which the hold says more than the series' samples do.
-func (h *hold) end() int64 {
-	end := max(h.since, h.refusedTo)
-	if len(h.tenures) == 0 {
-		return end
-	}
-	last := h.tenures[len(h.tenures)-1]
-	if last.sentAs == asSent {
-		return max(end, last.first)
-	}
-	return max(end, last.last.end())
-}
+// holder returns the origin of the last tenure, of which there is always one after a sample has been taken in.
+func (h *hold) holder() origin { return h.tenures[len(h.tenures)-1].sentAs }
+
+// end returns the last time at which the hold says more than its holder and the series' samples do.
+func (h *hold) end() int64 { return max(h.since, h.refusedTo, h.tenures[len(h.tenures)-1].first) }

@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
+	"github.com/fanoutdb/fanout/internal/storage/exemplars"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/test/known"
@@ -42,8 +44,8 @@ func (l *leader) sendRelabelled(at int64, texts string) (sent int, _ []write.Ref
 	var sentAs []uint64
 	for text := range strings.FieldsSeq(texts) {
 		r := float(text[:1], epoch+at*second, 1)
-		if text[0] == 'h' {
-			r.Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "h", pairs.StoredLabel, pairs.Source{Group: 1, Sender: "s"}.Value()))
+		if name := text[:1]; strings.EqualFold(name, "h") { // the copies of two senders
+			r.Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "h", pairs.StoredLabel, pairs.Source{Group: 1, Sender: pairs.Sender(name)}.Value()))
 		}
 		if strings.HasSuffix(text, "!") {
 			r.F = staleMarker
@@ -79,6 +81,8 @@ func TestRelabellingMergesNoSeriesThatAreSentAtOnce(t *testing.T) {
 		"the successor is first": {{300, "a2", 1}, {0, "a1", 1}, {315, "a2", 1}, {270, "a1", 1}, {285, "a1!", 1}, {290, "a2", 1}},
 		"so is an unchanged one": {{300, "a0", 1}, {0, "a1", 1}, {285, "a1", 1}, {301, "a1", 0}},
 		"in an HA sender's copy": {{0, "h1", 1}, {1, "h2", 0}, {17, "h1", 0}, {16, "h2!", 0}, {17, "h1", 0}, {30, "h1", 1}, {0, "h1", 1}},
+		"a copy with two rivals": {{0, "h1 h2 h3", 1}, {15, "h1 h2 h3!", 0}, {30, "h1", 0}, {316, "h1", 1}},
+		"the third is second":    {{0, "a1", 1}, {15, "a1!", 1}, {60, "a3", 1}, {30, "a2", 1}, {45, "a2!", 1}},
 		"different series":       {{0, "a1 b1 c2", 3}, {15, "a1", 1}},
 	} {
 		l := newLeaderAt(t, version.V5)
@@ -123,18 +127,23 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 			if s.isMarker {
 				r.F = staleMarker
 			}
-			ok := len(l.commit(l.relabelledEntry([]write.Record{r}, []uint64{s.sentAs})).receipt.Refusals) == 0
+			refusals := []write.Refusal{{Reason: write.HolderLags}}
+			for try := 0; len(refusals) > 0 && refusals[0].Reason == write.HolderLags; try++ {
+				l.wait(int64(try) * second)
+				refusals = l.commit(l.relabelledEntry([]write.Record{r}, []uint64{s.sentAs})).receipt.Refusals
+			}
+			ok := len(refusals) == 0
 			if before, isResend := accepted[s]; isResend {
 				require.Equal(t, before, ok, "seed %d: a resend has the first one's fate", seed)
 			} else if ok {
-				// It goes on from a sample of its own, or from one that has ended. It does not begin just before another's.
+				// It goes on from a sample of its own, or from one that has ended. It does not begin just before the first.
 				place, _ := slices.BinarySearchFunc(stored, s.t, func(other sample, t int64) int { return int(other.t - t) })
 				goesOn := place > 0 && stored[place-1].sentAs == s.sentAs
 				if place > 0 && !goesOn {
 					takeovers++
 					require.True(t, stored[place-1].isMarker || s.t-stored[place-1].t > lookback, "seed %d: %v follows %v", seed, s, stored[place-1])
 				}
-				if place < len(stored) && stored[place].sentAs != s.sentAs && !goesOn {
+				if place == 0 && len(stored) > 0 && stored[0].sentAs != s.sentAs {
 					require.GreaterOrEqual(t, stored[place].t-s.t, int64(together), "seed %d: %v precedes %v", seed, s, stored[place])
 				}
 				stored = slices.Insert(stored, place, s)
@@ -148,7 +157,7 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 		}
 		require.Len(t, contents(t, l.Machine), len(stored), "seed %d", seed)
 		require.Equal(t, contents(t, l.Machine), contents(t, follower))
-		require.Equal(t, l.holds.byID, follower.holds.byID)
+		require.Equal(t, l.state().Holds.String(), follower.state().Holds.String())
 		require.NoError(t, follower.Close())
 		l.wait(8 * minute)
 		require.Zero(t, l.holds, "holds lapse")
@@ -199,4 +208,88 @@ func TestKnownASuccessorThatOvertakesTheMarkerIsStored(t *testing.T) {
 	_, refusals := l.sendRelabelled(16, "a2")
 	l.sendRelabelled(15, "a1!")
 	known.Bug(t, "SE2", func(t known.T) { require.Empty(t, refusals) })
+}
+
+func TestHoldsStaySmallHoweverManySeriesComeAndGo(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	const series, bytes = 3 * pageIDs, 1 << 20
+	send := func(at int64, sentAs uint64) (refused int) {
+		records := make([]write.Record, series)
+		for i := range records {
+			records[i] = float(fmt.Sprint("s", i), epoch+at*second, 1)
+		}
+		l.room.Store(&room{bytes: bytes})
+		return len(l.commit(l.relabelledEntry(records, slices.Repeat([]uint64{sentAs}, series))).receipt.Refusals)
+	}
+	require.Zero(t, send(0, 1))
+	require.Less(t, len(l.encodeState()), 5*series)
+	require.Equal(t, series, send(1, 2))
+	require.LessOrEqual(t, l.holds.wholeBytes(), int64(bytes/8))
+	checkpoint(t, l.Machine)
+	require.NoError(t, l.load())
+	require.Equal(t, series, send(16, 2), "those that are not kept whole are judged too")
+	require.Zero(t, send(15, 1))
+	l.wait(8 * minute)
+	require.Zero(t, l.holds)
+}
+
+func TestARivalsExemplarIsNotTheHolders(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	l.sendRelabelled(0, "a0 b1")
+	for _, name := range []string{"a", "b"} {
+		digest := samples.DigestOf(float(name, 0, 0).Labels)
+		var items []exemplars.Item
+		for sentAs := range 3 {
+			items = append(items, exemplars.Item{Series: digest[:], Exemplar: exemplars.Exemplar{Labels: labels.FromStrings("id", fmt.Sprint(name, sentAs)), T: epoch}})
+		}
+		list := &write.Relabelled{Exemplars: []uint32{1, 2}, ExemplarsSentAs: []uint64{1, 2}}
+		entry, _, err := l.prepare(nil, write.Origin{After: l.now, Relabelled: list, Exemplars: exemplars.ListOf(slices.Values(items))})
+		require.NoError(t, err)
+		l.commit(entry)
+	}
+	var kept []string
+	for item := range l.exemplars.All() {
+		kept = append(kept, item.Labels.Get("id"))
+	}
+	require.Equal(t, []string{"a0", "b1"}, kept)
+}
+
+func TestKnownRelabellingMergesNoSeriesOfDifferentSenders(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	refused := 0
+	for at := int64(0); at < 300; at += 15 {
+		for _, texts := range []string{"h1", "H2"} {
+			_, refusals := l.sendRelabelled(at, texts)
+			refused += len(refusals)
+		}
+	}
+	known.Bug(t, "YN2", func(t known.T) { require.NotZero(t, refused) })
+}
+
+func TestASuccessorWaitsForAHoldersBacklog(t *testing.T) {
+	l := newLeaderAt(t, version.V5)
+	l.sendRelabelled(0, "a1 b1 c1")
+	l.sendRelabelled(15, "a1 b1 c1")
+	l.now += 2 * minute // an outage
+	send := func(at int64, texts string) write.Reason {
+		checkpoint(t, l.Machine)
+		require.NoError(t, l.load())
+		if _, refusals := l.sendRelabelled(at, texts); len(refusals) > 0 {
+			return refusals[0].Reason
+		}
+		return write.Accepted
+	}
+	for at := int64(30); at < 90; at += 15 { // in all, longer than one wait
+		require.Equal(t, write.HolderLags, send(100, "a2"))
+		require.Equal(t, write.HolderLags, send(115, "a2!"))
+		l.wait(8 * second)
+		require.Equal(t, write.Accepted, send(at, "a1"))
+	}
+	require.Equal(t, write.Accepted, send(90, "a1!"))
+	require.Equal(t, write.Accepted, send(100, "a2"))
+
+	require.Equal(t, write.HolderLags, send(100, "b2"))
+	l.wait(holderPatience)
+	require.Equal(t, write.Merged, send(100, "b2"), "its holder sends nothing")
+	require.Equal(t, write.Merged, send(100, "c2"), "and then the sender is not stalled again")
 }

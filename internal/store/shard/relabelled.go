@@ -2,10 +2,12 @@ package shard
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/prometheus/prometheus/model/value"
+	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
@@ -45,7 +47,7 @@ type earlyRecord struct {
 	write.Record
 	number int
 	id     samples.ID
-	sentAs uint64
+	sentAs origin
 }
 
 // judging is the state of one entry.
@@ -53,14 +55,15 @@ type judging struct {
 	passed     int // see nextRelabelled
 	early      []earlyRecord
 	firstEarly map[samples.ID]int64 // the time of a series' first early record
+	madeWhole  []samples.ID
 }
 
 // nextRelabelled returns how many records come before the next that is relabelled, counting the current one, and that one's hash.
-func (a *entryWriter) nextRelabelled() (before int, sentAs uint64) {
+func (a *entryWriter) nextRelabelled() (before int, sentAs origin) {
 	records := a.Relabelled.GetRecords()
 	for ; a.judging.passed < len(records); a.judging.passed++ {
 		if before = int(records[a.judging.passed]) - a.records; before >= 0 {
-			return before, a.Relabelled.SentAs[a.judging.passed]
+			return before, origin(a.Relabelled.SentAs[a.judging.passed])
 		}
 	}
 	return math.MaxInt, asSent
@@ -73,7 +76,7 @@ func (a *entryWriter) unheld(ids []samples.ID) []samples.ID {
 	}
 	before, _ := a.nextRelabelled()
 	ids = ids[:min(len(ids), before)]
-	if len(a.holds.byID) > 0 {
+	if a.holds.holders > 0 {
 		for i, id := range ids {
 			if a.holds.has(id) {
 				return ids[:i]
@@ -83,28 +86,35 @@ func (a *entryWriter) unheld(ids []samples.ID) []samples.ID {
 	return ids
 }
 
-// checkHold reports whether the current record, whose series has an id, may be stored. If not, it has been decided, or put off.
+// checkHold reports whether the current record, whose series has an id, may be stored. If not, it has been decided, or is left for judgeEarly.
 func (a *entryWriter) checkHold(r *write.Record) (mayStore bool, reason write.Reason, err error) {
 	before, sentAs := a.nextRelabelled()
 	if before > 0 {
 		sentAs = asSent
 	}
-	if a.Relabelled == nil || sentAs == asSent && !a.holds.has(a.id) {
+	if holder, _ := a.holds.holderOf(a.id); a.Relabelled == nil || sentAs == holder && a.holds.whole[a.id].tenures == nil {
 		return true, write.Accepted, nil
 	}
 	return a.judge(r, sentAs, true)
 }
 
-func (a *entryWriter) judge(r *write.Record, sentAs uint64, mayWait bool) (mayStore bool, reason write.Reason, err error) {
+func (a *entryWriter) judge(r *write.Record, sentAs origin, mayWait bool) (mayStore bool, reason write.Reason, err error) {
 	isMarker, err := a.isMarker(r)
-	h, held := a.holds.byID[a.id]
-	if !held && err == nil {
-		h, err = a.firstHold(sentAs)
-	}
-	if err != nil {
+	h, isNew, holdErr := a.holdOf(a.id, sentAs)
+	if err = cmp.Or(err, holdErr); err != nil {
 		return false, write.Accepted, err
 	}
-	defer func() { a.holds.put(a.id, h) }()
+	_, wasWhole := a.holds.whole[a.id]
+	hadTenure := len(h.tenures) > 0
+	defer func() {
+		a.holds.setHolder(a.id, h.holder(), r.T)
+		if samplesTell := mayStore && len(h.tenures) == 1 && (hadTenure || isNew); wasWhole || !samplesTell {
+			a.holds.keepWhole(a.id, h)
+		}
+		if !wasWhole && a.holds.whole[a.id].tenures != nil {
+			a.judging.madeWhole = append(a.judging.madeWhole, a.id)
+		}
+	}()
 	current, _ := h.at(r.T)
 	if early, ok := a.judging.firstEarly[a.id]; ok && mayWait && isMarker && early == r.T && current != nil && current.sentAs == sentAs && current.last.last() < r.T {
 		current.last = lifeOf(r.T-1, true) // One time has one value, and that will be the successor's.
@@ -115,9 +125,13 @@ func (a *entryWriter) judge(r *write.Record, sentAs uint64, mayWait bool) (maySt
 	switch ruled := h.rule(sentAs, sample, isCopy); {
 	case ruled == holds, ruled == isOutdone:
 		return ruled == holds, write.Accepted, nil
-	case ruled == isEarly && mayWait && !isMarker:
-		a.putOff(r, sentAs)
+	case ruled == isEarly && mayWait:
+		a.judgeLast(r, sentAs, isMarker)
 		return false, write.Accepted, nil
+	case ruled == isEarly:
+		if interval, err := a.intervalBefore(current.last.last()); err != nil || a.awaits(&h, current.last, interval, r.T) {
+			return false, write.HolderLags, err
+		}
 	case ruled == mayBeResent:
 		if reason, err = a.refuseUnlessStored(r, write.Merged); reason == write.Accepted || err != nil {
 			return false, reason, err
@@ -127,19 +141,66 @@ func (a *entryWriter) judge(r *write.Record, sentAs uint64, mayWait bool) (maySt
 	return false, write.Merged, nil
 }
 
-func (a *entryWriter) putOff(r *write.Record, sentAs uint64) {
+const (
+	// holderPatience is how long a successor is put off for a holder that gets no further. That is two of Prometheus's longest backoffs.
+	holderPatience = 10_000
+	// impatientFor follows a wait in vain. The marker may be behind the successor in one queue, or never be sent, and each wait stalls that queue.
+	impatientFor  = 5 * 60_000
+	usualInterval = 15_000
+)
+
+// awaits reports whether a sample at some time must be sent again, since the holder's samples up to then may still be on their way.
+// They may if it has missed a scrape by that time, and a marker that was on time would have come by now. A sender's queues drain at different speeds.
+func (a *entryWriter) awaits(h *hold, holder life, interval, t int64) bool {
+	last := holder.last()
+	switch {
+	case 2*(t-last) <= 3*interval || a.stamp-last <= 3*interval || a.stamp < a.holds.impatientUntil:
+		return false
+	case h.awaited != holder:
+		h.awaited, h.awaitedUntil = holder, a.stamp+holderPatience
+	case h.awaitedUntil != 0 && a.stamp >= h.awaitedUntil:
+		h.awaitedUntil, a.holds.impatientUntil = 0, a.stamp+impatientFor
+	}
+	return h.awaitedUntil != 0
+}
+
+// intervalBefore returns how long before some time the current series has its last sample, or usualInterval if it has none lately.
+func (a *entryWriter) intervalBefore(t int64) (int64, error) {
+	view := a.db.View()
+	defer view.Close()
+	interval, from := int64(usualInterval), max(t-lookback, a.seal.Through+1)
+	it := view.AsSent().Series(a.id, from, t-1).Iterator(nil)
+	for more := it.Seek(from); more != chunkenc.ValNone && it.AtT() < t; more = it.Next() {
+		interval = t - it.AtT()
+	}
+	return interval, cmp.Or(it.Err(), view.Verify())
+}
+
+func (a *entryWriter) judgeLast(r *write.Record, sentAs origin, isMarker bool) {
 	j := &a.judging
 	j.early = append(j.early, earlyRecord{write.Record{T: r.T, F: r.F, Histogram: bytes.Clone(r.Histogram), Sender: r.Sender}, a.records, a.id, sentAs})
 	if j.firstEarly == nil {
 		j.firstEarly = map[samples.ID]int64{}
 	}
-	if _, ok := j.firstEarly[a.id]; !ok {
+	if _, ok := j.firstEarly[a.id]; !ok && !isMarker {
 		j.firstEarly[a.id] = r.T
 	}
 }
 
-// judgeEarly decides the records that were put off.
+// fitHolds keeps the whole holds to an eighth of the leader's room. A series that has lost its own is still not merged.
+// But it refuses the late samples of earlier holders, and may store a late copy of a sample that it has refused.
+func (a *entryWriter) fitHolds() {
+	for _, id := range a.judging.madeWhole {
+		if a.holds.wholeBytes() > a.header.room.bytes/8 {
+			a.holds.keepOnlyHolder(id)
+			a.holds.impatientUntil = a.stamp + impatientFor // A wait could not be timed.
+		}
+	}
+}
+
+// judgeEarly decides the early records, and ends the judging.
 func (a *entryWriter) judgeEarly() error {
+	defer a.fitHolds()
 	if len(a.judging.early) == 0 {
 		return nil
 	}
@@ -151,6 +212,9 @@ func (a *entryWriter) judgeEarly() error {
 		}
 		if err != nil {
 			return err
+		}
+		if reason == write.HolderLags {
+			a.waiting++
 		}
 		if reason != write.Accepted {
 			a.receipt.Refusals = append(a.receipt.Refusals, write.Refusal{Record: e.number, Reason: reason})
@@ -169,20 +233,36 @@ func (a *entryWriter) isMarker(r *write.Record) (bool, error) {
 	return err == nil && value.IsStaleNaN(h.Sum), err
 }
 
-// firstHold returns the hold that stands for the samples which the current series has had before one that was sent as some hash.
-func (a *entryWriter) firstHold(sentAs uint64) (hold, error) {
+// holdOf returns a series' hold as a sample of some origin finds it. Unless it is kept whole, the series' samples tell it.
+func (a *entryWriter) holdOf(id samples.ID, sentAs origin) (_ hold, hasNoSamples bool, _ error) {
+	if h, isWhole := a.holds.whole[id]; isWhole {
+		return h, false, nil
+	}
 	h := newHold()
 	view := a.db.View()
-	first, last, exists := view.Span(a.id)
+	first, last, exists := view.Span(id)
 	view.Close()
-	if !exists || first > last || last+lookback <= a.seal.Through {
-		return h, nil
+	if hasNoSamples = !exists || first > last; hasNoSamples || last+lookback <= a.seal.Through {
+		return h, hasNoSamples, nil
 	}
-	if a.id >= a.untold.ids || last > a.untold.through {
-		sentAs = asSent
+	if holder, known := a.holds.holderOf(id); known || id >= a.untold.ids || last > a.untold.through {
+		sentAs = holder
 	}
-	found, err := a.db.Check(a.id, last, math.Float64frombits(value.StaleNaN))
+	found, err := a.db.Check(id, last, math.Float64frombits(value.StaleNaN))
 	isMarker := found == samples.Duplicate && !a.mayBeThinned(last)
-	h.tenures = []tenure{{sentAs: sentAs, first: max(first, a.seal.Through), last: lifeOf(last, isMarker), rivals: noLife, barred: math.MinInt64}}
-	return h, err
+	h.tenures = []tenure{{sentAs: sentAs, first: max(first, a.seal.Through), last: lifeOf(last, isMarker), rivals: noLife, otherRivals: noLife, barred: math.MinInt64}}
+	return h, false, err
+}
+
+// isRivals reports whether the entry's exemplar with some number is of another origin than its series has had.
+func (a *entryWriter) isRivals(number int, id samples.ID) (bool, error) {
+	sentAs := origin(asSent)
+	if i, changed := slices.BinarySearch(a.Relabelled.GetExemplars(), uint32(number)); changed {
+		sentAs = origin(a.Relabelled.ExemplarsSentAs[i])
+	}
+	if holder, _ := a.holds.holderOf(id); a.Relabelled == nil || sentAs == holder {
+		return false, nil
+	}
+	h, _, err := a.holdOf(id, sentAs)
+	return len(h.tenures) > 0 && !slices.ContainsFunc(h.tenures, func(u tenure) bool { return u.sentAs == sentAs }), err
 }

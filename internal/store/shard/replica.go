@@ -157,7 +157,7 @@ func (r *Replica) Write(ctx context.Context, batch []byte, origin write.Origin) 
 		}
 	}
 	if r.machine.Version() < version.V5 {
-		if len(origin.Relabelled.GetRecords()) > 0 {
+		if len(origin.Relabelled.GetRecords())+len(origin.Relabelled.GetExemplars()) > 0 {
 			return write.Receipt{}, failure.New(failure.Unavailable, "shard %d has yet to move to cluster version %d", r.ID, version.V5)
 		}
 		origin.Relabelled = nil

@@ -339,15 +339,19 @@ func (x *State) GetHolds() *Holds {
 }
 
 type Holds struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Ids           []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`
-	Tenures       []uint32               `protobuf:"varint,4,rep,packed,name=tenures,proto3" json:"tenures,omitempty"`              // how many each id has
-	SentAs        []uint64               `protobuf:"fixed64,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // of each tenure
-	Times         []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // for each id: since, refused from and refused to; then first, last, rivals and barred for each of its tenures
-	UntoldIds     uint32                 `protobuf:"varint,5,opt,name=untold_ids,json=untoldIds,proto3" json:"untold_ids,omitempty"`
-	UntoldThrough int64                  `protobuf:"varint,6,opt,name=untold_through,json=untoldThrough,proto3" json:"untold_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Pages          []uint32               `protobuf:"varint,7,rep,packed,name=pages,proto3" json:"pages,omitempty"`                  // the numbers of those that have a holder, each of 4,096 ids
+	Has            []uint64               `protobuf:"fixed64,8,rep,packed,name=has,proto3" json:"has,omitempty"`                     // a bit for each of their ids
+	Holders        []uint32               `protobuf:"fixed32,9,rep,packed,name=holders,proto3" json:"holders,omitempty"`             // for each bit that is set
+	Ids            []uint32               `protobuf:"varint,1,rep,packed,name=ids,proto3" json:"ids,omitempty"`                      // of the holds that are kept whole
+	Tenures        []uint32               `protobuf:"varint,4,rep,packed,name=tenures,proto3" json:"tenures,omitempty"`              // how many each id has
+	SentAs         []uint32               `protobuf:"fixed32,2,rep,packed,name=sent_as,json=sentAs,proto3" json:"sent_as,omitempty"` // of each tenure, and of its last rival
+	Times          []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // for each id: since, refused from, refused to, awaited until and awaited; then first, last, barred, rivals and other rivals for each of its tenures
+	UntoldIds      uint32                 `protobuf:"varint,5,opt,name=untold_ids,json=untoldIds,proto3" json:"untold_ids,omitempty"`
+	UntoldThrough  int64                  `protobuf:"varint,6,opt,name=untold_through,json=untoldThrough,proto3" json:"untold_through,omitempty"`
+	ImpatientUntil int64                  `protobuf:"varint,10,opt,name=impatient_until,json=impatientUntil,proto3" json:"impatient_until,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Holds) Reset() {
@@ -380,6 +384,27 @@ func (*Holds) Descriptor() ([]byte, []int) {
 	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{1}
 }
 
+func (x *Holds) GetPages() []uint32 {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Holds) GetHas() []uint64 {
+	if x != nil {
+		return x.Has
+	}
+	return nil
+}
+
+func (x *Holds) GetHolders() []uint32 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
 func (x *Holds) GetIds() []uint32 {
 	if x != nil {
 		return x.Ids
@@ -394,7 +419,7 @@ func (x *Holds) GetTenures() []uint32 {
 	return nil
 }
 
-func (x *Holds) GetSentAs() []uint64 {
+func (x *Holds) GetSentAs() []uint32 {
 	if x != nil {
 		return x.SentAs
 	}
@@ -418,6 +443,13 @@ func (x *Holds) GetUntoldIds() uint32 {
 func (x *Holds) GetUntoldThrough() int64 {
 	if x != nil {
 		return x.UntoldThrough
+	}
+	return 0
+}
+
+func (x *Holds) GetImpatientUntil() int64 {
+	if x != nil {
+		return x.ImpatientUntil
 	}
 	return 0
 }
@@ -1956,15 +1988,20 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
 	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06graces\x12'\n" +
 	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04cold\x12*\n" +
-	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"\xa8\x01\n" +
-	"\x05Holds\x12\x10\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"\x93\x02\n" +
+	"\x05Holds\x12\x14\n" +
+	"\x05pages\x18\a \x03(\rR\x05pages\x12\x10\n" +
+	"\x03has\x18\b \x03(\x06R\x03has\x12\x18\n" +
+	"\aholders\x18\t \x03(\aR\aholders\x12\x10\n" +
 	"\x03ids\x18\x01 \x03(\rR\x03ids\x12\x18\n" +
 	"\atenures\x18\x04 \x03(\rR\atenures\x12\x17\n" +
-	"\asent_as\x18\x02 \x03(\x06R\x06sentAs\x12\x14\n" +
+	"\asent_as\x18\x02 \x03(\aR\x06sentAs\x12\x14\n" +
 	"\x05times\x18\x03 \x03(\x10R\x05times\x12\x1d\n" +
 	"\n" +
 	"untold_ids\x18\x05 \x01(\rR\tuntoldIds\x12%\n" +
-	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\"7\n" +
+	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\x12'\n" +
+	"\x0fimpatient_until\x18\n" +
+	" \x01(\x03R\x0eimpatientUntil\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xdb\x01\n" +
