@@ -30,3 +30,8 @@ The cost: a fault of the body that nobody has marked would be sent again for eve
 | 400, 401, 403, 415 | the tenant's header, a password, `Content-Type` | The request's headers |
 
 The two rows on limits did not hold with windows: see [XR2](bug-XR2-a-tenants-limit-refuses-active-series.md), [XR3](bug-XR3-without-shard-0-a-limit-gives-400.md) and [XR4](bug-XR4-a-limit-refuses-a-narrow-job.md). HA senders had two more causes of 413, which proved nothing: see [XN1](bug-XN1-many-ha-senders-get-413.md).
+
+## How it is checked
+
+`witness.Growth` has jobs grow past their limits through three query nodes, while shard 0 is paused. Its judge justifies each refusal by the record alone, and looks for each acknowledged exemplar.
+On 7e807655 it failed in 2 runs of 2, each with about 2,000 exemplars lost and 1,552 samples refused without cause. The examples that it printed were of XR1 and XR4. Only the tests on the fake clock are known to hit XR2 and XR3.
