@@ -59,14 +59,17 @@ func (n *Node) handleDeletion(ctx context.Context, method string, body []byte) (
 			return err
 		}
 		d, err := decodeDeletion(request.Lookup, account)
-		switch {
-		case err != nil:
-		case method == deletion.MethodDelete:
-			reply, err = r.Delete(ctx, hashes, d, samples.ID(request.Below), account.Until(ctx))
-		default:
-			reply, err = r.Survey(ctx, d, samples.ID(request.Below), account.Until(ctx))
+		if err != nil {
+			return err
 		}
-		return err
+		return n.cache.Read(ctx, func() (err error) { // Whether an HA sender's other spelling shows may be in the bucket.
+			if method == deletion.MethodDelete {
+				reply, err = r.Delete(ctx, hashes, d, samples.ID(request.Below), account.Until(ctx))
+			} else {
+				reply, err = r.Survey(ctx, d, samples.ID(request.Below), account.Until(ctx))
+			}
+			return err
+		})
 	})
 	if err != nil {
 		return nil, err

@@ -86,7 +86,8 @@ func (d *haDrawing) send(sender string, targets int, from, to int64) {
 				failsUntil = t + d.Int64N(6*d.interval)
 			}
 			one := map[bool]string{false: "1", true: "1.0"}[t >= dottedFrom]
-			now := []string{"up", "m", "h", "b le=" + one, "b le=+Inf", "q quantile=" + one, "job:m", fmt.Sprint("state v=", (t-d.start)/((2+5*int64(target))*d.interval)%4)}
+			large := map[bool]string{false: "1800000", true: "1.8e+06"}[t >= dottedFrom]
+			now := []string{"up", "m", "h", "b le=" + one, "b le=" + large, "b le=+Inf", "q quantile=" + one, "job:m", fmt.Sprint("state v=", (t-d.start)/((2+5*int64(target))*d.interval)%4)}
 			if hasOwn {
 				now = append(now, fmt.Sprint("m own=", sender[len(sender)-1]), "ALERTS alertstate="+[]string{"pending", "firing"}[t/(9*d.interval)%2])
 			}
@@ -108,7 +109,7 @@ func (d *haDrawing) send(sender string, targets int, from, to int64) {
 			before = now
 		}
 		// Some series are slower than the rule's windows.
-		pace, series := []int64{31, 18, 6}[target%3]*minute, []string{"m slow=1", "b slow=1 le=" + []string{"1", "1.0"}[d.IntN(2)]}[d.IntN(2)]
+		pace, series := []int64{31, 18, 6}[target%3]*minute, []string{"m slow=1", "b slow=1 le=" + []string{"1", "1.00"}[d.IntN(2)]}[d.IntN(2)]
 		for t := from + d.Int64N(pace); t < to && d.IntN(8) > 0; t += pace {
 			s := pairstest.Sample{T: t, V: float64((t - d.start) / second)}
 			d.sent = append(d.sent, haSample{pairstest.Sent{Sample: s, Labels: parseSeries(fmt.Sprint(series, " id=", target, " ", sender))}, t + lag})

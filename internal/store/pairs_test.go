@@ -172,14 +172,18 @@ func (c *haCluster) split() {
 func (c *haCluster) deleteTarget() {
 	id := fmt.Sprint(c.IntN(mostTargets))
 	c.t.Log("delete", id)
-	var lookup wire.Encoder
-	plan.NewLookup(plan.SendSeries, plan.Lookup{
-		Matchers: [][]*labels.Matcher{{labels.MustNewMatcher(labels.MatchEqual, "id", id)}}, MinT: math.MinInt64, MaxT: math.MaxInt64,
-	}).Encode(&lookup)
-	_, err := c.anyNode().router.Admin().DeleteSeries(c.t.Context(), lookup.B)
-	require.NoError(c.t, err)
+	c.deleteSeries(fmt.Sprintf("{id=%q}", id))
 	c.deleted, c.before = append(c.deleted, id), nil
 	c.sent = slices.DeleteFunc(c.sent, func(s haSample) bool { return s.Labels.Get("id") == id })
+}
+
+func (c *haCluster) deleteSeries(selector string) {
+	matchers, err := parser.NewParser(parser.Options{}).ParseMetricSelectors([]string{selector})
+	require.NoError(c.t, err)
+	var lookup wire.Encoder
+	plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: matchers, MinT: math.MinInt64, MaxT: math.MaxInt64}).Encode(&lookup)
+	_, err = c.anyNode().router.Admin().DeleteSeries(c.t.Context(), lookup.B)
+	require.NoError(c.t, err)
 }
 
 // seal shortens the late window as far as the samples that are still to come allow.
@@ -253,7 +257,7 @@ var haQueries = []string{
 	`m`, `timestamp(m)`, `up`, `state`, `count by (id) (state)`, `ALERTS`, `job:m`, `m - ignoring (own) group_left job:m`,
 	`rate(m[%ds])`, `sum(rate(m[%ds]))`, `irate(job:m[%ds])`, `resets(m[%ds])`, `count_over_time(up[%ds])`, `max_over_time(state[%ds])`, `sum(increase(m[%ds] offset 3m))`,
 	`histogram_sum(h)`, `histogram_count(sum(rate(h[%ds])))`, `count_over_time(h[%ds])`,
-	`b`, `sum by (le) (rate(b[%ds]))`, `b{le="1"}`, `count_over_time(b{le="1.0"}[%ds])`, `q`, `last_over_time(q{quantile="1"}[%ds])`,
+	`b`, `sum by (le) (rate(b[%ds]))`, `b{le="1"}`, `b{le="1.8e+06"}`, `count_over_time(b{le="1.0"}[%ds])`, `q`, `last_over_time(q{quantile="1"}[%ds])`,
 }
 
 func (c *haCluster) drawQuery() query.Request {

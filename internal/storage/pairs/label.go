@@ -2,7 +2,6 @@ package pairs
 
 import (
 	"fmt"
-	"math"
 	"net/url"
 	"regexp"
 	"strconv"
@@ -93,59 +92,12 @@ func ParseSource(value string) Source {
 	return Source{Group: Group(group), Sender: Sender(value[groupDigits+1:]), StandIn: value[groupDigits] == standInMark}
 }
 
-// OtherSpelling returns "1.0" for "1" and the reverse, and so for each whole number that Prometheus 3 writes
-// with ".0" in le and quantile. Prometheus 2 leaves such a value as the exporter wrote it.
-func OtherSpelling(value string) (other string, ok bool) {
-	bare, dotted := strings.CutSuffix(value, ".0")
-	n, err := strconv.ParseFloat(bare, 64)
-	if err != nil || n != math.Trunc(n) || math.IsInf(n, 0) || strings.ContainsAny(bare, "e.") || bare != strconv.FormatFloat(n, 'g', -1, 64) {
-		return "", false
-	}
-	if dotted {
-		return bare, true
-	}
-	return bare + ".0", true
-}
-
-// Counterpart returns a label by which another sender may have the same series with another value: an alert's other state, or
-// the OtherSpelling of a quantile. It takes a function that returns the values of the series' labels. Such labels are hashed,
-// so each of the series' samples is also noted in a stand-in with that value.
-func Counterpart(label func(name string) string) (name, other string, ok bool) {
-	if label(model.MetricNameLabel) == "ALERTS" {
-		switch label(alertStateLabel) {
-		case "pending":
-			return alertStateLabel, "firing", true
-		case "firing":
-			return alertStateLabel, "pending", true
-		}
-	}
-	if quantile := label(model.QuantileLabel); quantile != "" {
-		other, ok = OtherSpelling(quantile)
-	}
-	return model.QuantileLabel, other, ok
-}
-
-const alertStateLabel = "alertstate"
-
-// MayDiffer reports whether Counterpart can return a label's name. A series without such a label has no counterpart.
-func MayDiffer(name string) bool { return name == alertStateLabel || name == model.QuantileLabel }
-
 // Shown returns the labels of the merged series that a stored one is a copy of.
 func Shown(stored labels.Labels) labels.Labels {
 	if !stored.Has(StoredLabel) {
 		return stored
 	}
 	return labels.NewBuilder(stored).Del(StoredLabel).Labels()
-}
-
-// Rival returns the labels of the series that has the OtherSpelling of a shown series' le, which is in the same
-// shard. Merge takes the copies of that series too, as stand-ins.
-func Rival(shown labels.Labels) (rival labels.Labels, ok bool) {
-	other, ok := OtherSpelling(shown.Get(model.BucketLabel))
-	if !ok {
-		return labels.EmptyLabels(), false
-	}
-	return labels.NewBuilder(shown).Set(model.BucketLabel, other).Labels(), true
 }
 
 // A Kind marks the series that have a rule of their own.

@@ -1,6 +1,7 @@
 package pairs
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 
@@ -49,4 +50,22 @@ func mustParse(t *testing.T, text string) float64 {
 	n, err := strconv.ParseFloat(text, 64)
 	require.NoError(t, err)
 	return n
+}
+
+func TestRivalsTakeEverySpellingOfABound(t *testing.T) {
+	all := [][]string{
+		{"1800000", "1.8e+06", "1800000.0", "1.8E6", "+01800000.", "1800000.000000"}, {"0.5", ".5", "0.50", "5e-1"}, {"0", "0.0", "-0", ".0", "0e0"},
+		{"0.1", "0.10000000000000000555111512312578"}, {"+Inf", "Inf", "inf", "Infinity"}, {"-5", "-5.0"}, {"5", "5.0"}, {"0.00001", "1e-05", "1.0E-5"},
+	}
+	for _, spellings := range all {
+		for _, le := range spellings {
+			for _, other := range slices.Concat(all...) {
+				isRival := other != le && slices.Contains(spellings, other)
+				require.Equal(t, isRival || other == le, Bound(other) == Bound(le), "%s and %s", le, other)
+				require.True(t, !isRival || labels.Selector(Rivals(le)).Matches(labels.FromStrings("le", other)), "%s and %s", le, other)
+			}
+		}
+	}
+	require.False(t, labels.Selector(Rivals("0.5")).Matches(labels.FromStrings("le", "5")))
+	require.Nil(t, Rivals("NaN"))
 }

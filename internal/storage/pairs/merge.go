@@ -46,7 +46,7 @@ type Merger struct {
 // Merge appends to dst what a query sees of one series in [mint, maxt].
 //
 // copies are in any order, and have all their samples in [mint-Foresight, maxt+Hindsight]. They are those whose Shown labels are
-// the series', the series without a sender if there is one, and with StandIn set, the copies of its Rival.
+// the series', the series without a sender if there is one, and with StandIn set, those of its rivals.
 func (m *Merger) Merge(dst []Pick, copies []Copy, kind Kind, mint, maxt int64) []Pick {
 	m.kind, m.known = kind, max(mint, earliest)-Foresight
 	from, to := needed(copies, kind, mint, maxt)

@@ -61,7 +61,7 @@ func (v *View) Distinct(ids []ID, mint, maxt int64) iter.Seq[int] {
 				continue
 			}
 			for other := range k.family(at) {
-				if k.members[other].dotted == first.dotted {
+				if k.members[other].spelling == first.spelling {
 					taken[other/64] |= 1 << (other % 64)
 				}
 			}
@@ -112,7 +112,7 @@ func (v *View) findLed(ids []ID, window timeRange, taken []uint64) {
 			continue
 		}
 		for other := at; other != at || taken[at/64]>>(at%64)&1 == 0; other = int(k.members[other].next) {
-			if k.members[other].dotted == k.members[at].dotted {
+			if k.members[other].spelling == k.members[at].spelling {
 				taken[other/64] |= 1 << (other % 64)
 			}
 		}
@@ -127,7 +127,7 @@ func (v *View) hasOnlyStandbys(leader int, sources []sourceLead, around timeRang
 	for at := int(own.next); at != leader; at = int(k.members[at].next) {
 		m := &k.members[at]
 		s := &sources[m.source]
-		isStandby := s.Group == sources[own.source].Group && s.Sender != "" && !s.StandIn && m.dotted == own.dotted
+		isStandby := s.Group == sources[own.source].Group && s.Sender != "" && !s.StandIn && m.spelling == own.spelling
 		if !isStandby && v.spans.overlaps(k.ids[at], around.from, around.to) {
 			return false
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // A Kinship says which of some stored series are one family: the copies of a series, that series without a
-// sender, and the same for the other spelling of its le. It depends only on labels, so it holds for all views of one Epoch.
+// sender, and the same for the other spellings of its le. It depends only on labels, so it holds for all views of one Epoch.
 //
 // It is never modified, and has no pointers, so it is cheap to keep. The zero value has no series.
 type Kinship []uint32
@@ -31,12 +31,12 @@ type kin struct {
 }
 
 type member struct {
-	family [2]uint64 // a hash of its labels. Two families get the same less often than memory fails
-	next   int32     // the place of the family's next member. They form a ring
-	source int32
-	kind   pairs.Kind
-	dotted bool // its le is the spelling that ends in ".0"
-	isTwin bool // its family is just two copies, of one group and one spelling
+	family   [2]uint64 // a hash of its labels. Two families get the same less often than memory fails
+	next     int32     // the place of the family's next member. They form a ring
+	source   int32
+	spelling uint32 // a hash of its le
+	kind     pairs.Kind
+	isTwin   bool // its family is just two copies, of one group and one spelling
 }
 
 // A source is a pairs.Source whose sender is in a kin's text.
@@ -175,21 +175,21 @@ func (k *kin) describe(v *View, ids []ID, account *budget.Account) (kin, error) 
 		}
 		m := &added.members[i]
 		m.source, m.kind = number, pairs.KindOf(func(name string) string { return index.KeyValue(key, name) })
-		key, m.family, m.dotted = familyOf(key)
+		key, m.family, m.spelling = familyOf(key)
 	}
 	return added, nil
 }
 
 // familyOf returns what a member notes of a stored series' key. It overwrites the key, and returns its memory.
-func familyOf(key []byte) (_ []byte, family [2]uint64, dotted bool) {
+func familyOf(key []byte) (_ []byte, family [2]uint64, spelling uint32) {
 	key = index.DeleteLabel(key, pairs.StoredLabel)
-	if le := index.KeyValue(key, labels.BucketLabel); strings.HasSuffix(le, ".0") {
-		var bare string
-		if bare, dotted = pairs.OtherSpelling(le); dotted {
-			key = index.SetLabel(key, labels.BucketLabel, bare)
+	if le := index.KeyValue(key, labels.BucketLabel); le != "" {
+		spelling = uint32(maphash.String(familySeeds[0], le))
+		if bound := pairs.Bound(le); bound != le {
+			key = index.SetLabel(key, labels.BucketLabel, bound)
 		}
 	}
-	return key, [2]uint64{maphash.Bytes(familySeeds[0], key), maphash.Bytes(familySeeds[1], key)}, dotted
+	return key, [2]uint64{maphash.Bytes(familySeeds[0], key), maphash.Bytes(familySeeds[1], key)}, spelling
 }
 
 // fill has a blank kin take the members of two others, and puts the added ones into the rings of their families.
@@ -225,7 +225,7 @@ func (k *kin) fill(old, added *kin) {
 			m := &k.members[at]
 			twin := &k.members[m.next]
 			a, b := k.source(m), k.source(twin)
-			m.isTwin = twin != m && int(twin.next) == at && m.dotted == twin.dotted && a.Group == b.Group && a.Sender != "" && b.Sender != "" && !a.StandIn && !b.StandIn
+			m.isTwin = twin != m && int(twin.next) == at && m.spelling == twin.spelling && a.Group == b.Group && a.Sender != "" && b.Sender != "" && !a.StandIn && !b.StandIn
 		}
 	}
 }
@@ -281,7 +281,7 @@ func (v *View) relatives(first int) iter.Seq[relative] {
 		for at := range k.family(first) {
 			m := &k.members[at]
 			r := relative{id: k.ids[at], Source: k.source(m)}
-			if m.dotted != k.members[first].dotted {
+			if m.spelling != k.members[first].spelling {
 				if r.StandIn = true; r.Sender == "" {
 					continue
 				}

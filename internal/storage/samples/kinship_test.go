@@ -36,12 +36,13 @@ func TestAKinshipThatGrowsInPartsEqualsOneThatIsMadeAtOnce(t *testing.T) {
 	type relations struct {
 		family []ID
 		pairs.Source
-		isTwin, dotted bool
+		isTwin   bool
+		spelling uint32
 	}
 	describe := func(of Kinship) (all []relations) {
 		k := of.open()
 		for at, m := range k.members {
-			one := relations{Source: k.source(&m), isTwin: m.isTwin, dotted: m.dotted}
+			one := relations{Source: k.source(&m), isTwin: m.isTwin, spelling: m.spelling}
 			for other := range k.family(at) {
 				one.family = append(one.family, k.ids[other])
 			}

@@ -2,6 +2,7 @@ package samples
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/prometheus/prometheus/model/labels"
@@ -37,11 +38,31 @@ func (p *past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found boo
 		}
 	}
 	search()
-	if other, hasRival := pairs.OtherSpelling(index.KeyValue(p.key, labels.BucketLabel)); hasRival {
-		p.key = index.SetLabel(p.key, labels.BucketLabel, strings.Clone(other))
+	for _, le := range p.otherSpellings() {
+		p.key = index.SetLabel(p.key, labels.BucketLabel, le)
 		search()
 	}
 	return t, ends, found
+}
+
+// otherSpellings returns those of the le in p.key that the shard has for its series.
+func (p *past) otherSpellings() (others []string) {
+	le, x := index.KeyValue(p.key, labels.BucketLabel), p.of.merger.stored.index()
+	rivals := pairs.Rivals(le)
+	if rivals == nil || p.err != nil {
+		return nil
+	}
+	scope := p.of.account.Scope()
+	defer scope.Close()
+	var ids []ID
+	ids, p.err = x.Select(append(familySelector(index.KeyLabels(p.key)), rivals...), index.Bounds{To: p.of.view.next}, scope)
+	valueOf := x.Label(labels.BucketLabel)
+	for _, id := range ids {
+		if other := valueOf(id); pairs.Bound(other) == pairs.Bound(le) && !slices.Contains(others, other) {
+			others = append(others, strings.Clone(other))
+		}
+	}
+	return others
 }
 
 // lastOf finds a stored series' last sample in some times. It reads them from their end, in parts that grow to a day.

@@ -74,17 +74,10 @@ func (s *Search) joinFor(ctx context.Context, id ID) error {
 		_, err := s.Candidates(ctx)
 		return err
 	}
-	var ms []*labels.Matcher
-	s.view.index().Labels(id).Range(func(l labels.Label) {
-		_, isRespelled := pairs.OtherSpelling(l.Value)
-		if l.Name != pairs.StoredLabel && !(l.Name == labels.BucketLabel && isRespelled) {
-			ms = append(ms, &labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: l.Value})
-		}
-	})
 	scope := s.account.Scope()
 	defer scope.Close()
 	family := Search{RuleState: true, AsStored: true, view: s.view, window: s.window, account: scope, inWindow: s.present()}
-	ids, err := family.matches(ctx, [][]*labels.Matcher{ms})
+	ids, err := family.matches(ctx, [][]*labels.Matcher{familySelector(s.view.index().Labels(id))})
 	if err != nil {
 		return err
 	}
@@ -95,7 +88,9 @@ func (s *Search) joinFor(ctx context.Context, id ID) error {
 
 // hasMergedSample is hasSample for the merged series that a stored one is a copy of, if it is.
 func (s *Search) hasMergedSample(ctx context.Context, id ID) (has, isMerged bool) {
-	if s.err == nil && !s.view.spans.overlaps(id, s.window.from, s.window.to) {
+	// Once all are joined, one copy stands for all, and may be one that has long ended. Until then each is asked about.
+	isNear := func(id ID) bool { return s.view.spans.overlaps(id, s.window.from, s.window.to) }
+	if s.err == nil && !isNear(id) && !(s.joinedAll && s.view.anyRelative(id, isNear)) {
 		return false, true
 	}
 	if s.err == nil && !s.joinedAll {

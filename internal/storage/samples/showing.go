@@ -101,21 +101,29 @@ func (v *View) Around(mint, maxt int64) (from, to int64) {
 	return around.from, around.to
 }
 
-// Rivals returns a selector of the series with the other spelling of le (see pairs.Rival) that some matchers may leave out, or nil if they leave out none.
+// Rivals returns a selector of the series with another spelling of le that some matchers may leave out, or nil if they leave out none.
 func Rivals(ms []*labels.Matcher) []*labels.Matcher {
 	ofBucket := func(m *labels.Matcher) bool { return m.Name == labels.BucketLabel }
 	if !slices.ContainsFunc(ms, ofBucket) {
 		return nil
 	}
-	rivals := &labels.Matcher{Type: labels.MatchNotEqual, Name: labels.BucketLabel}
+	rivals := []*labels.Matcher{{Type: labels.MatchNotEqual, Name: labels.BucketLabel}}
 	if i := slices.IndexFunc(ms, func(m *labels.Matcher) bool { return ofBucket(m) && m.Type == labels.MatchEqual }); i >= 0 {
-		other, ok := pairs.OtherSpelling(ms[i].Value)
-		if !ok {
+		if rivals = pairs.Rivals(ms[i].Value); rivals == nil {
 			return nil
 		}
-		rivals.Type, rivals.Value = labels.MatchEqual, other
 	}
-	return append(slices.DeleteFunc(slices.Clone(ms), ofBucket), rivals)
+	return append(slices.DeleteFunc(slices.Clone(ms), ofBucket), rivals...)
+}
+
+// familySelector returns one that takes a stored series' family, and any series that has further labels or another le.
+func familySelector(stored labels.Labels) (ms []*labels.Matcher) {
+	stored.Range(func(l labels.Label) {
+		if l.Name != pairs.StoredLabel && l.Name != labels.BucketLabel {
+			ms = append(ms, &labels.Matcher{Type: labels.MatchEqual, Name: l.Name, Value: l.Value})
+		}
+	})
+	return ms
 }
 
 // derives reports whether the view shows other values of a label than the index has.

@@ -200,7 +200,10 @@ func viewsOf(stored []promql.Sample) (merged, sent copyView) {
 		if sent[b.Labels()] = own; merged[shown] != nil {
 			continue
 		}
-		rival, _ := pairs.Rival(shown)
+		rival := labels.EmptyLabels()
+		if other, ok := pairs.OtherSpelling(shown.Get("le")); ok {
+			rival = labels.NewBuilder(shown).Set("le", other).Labels()
+		}
 		var family []pairs.Copy
 		var lists [][]promql.Sample
 		for other, list := range copies {

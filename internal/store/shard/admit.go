@@ -290,7 +290,7 @@ func (a *entryWriter) addSeries(create, activate bool) (write.Reason, error) {
 	if activate && a.limiter.tally(samples.ActiveSeries) != nil || create && a.limiter.tally(samples.StoredSeries) != nil {
 		o = a.jobMetric() // which only a tally needs
 		if activate && a.limiter.hasCopies {
-			o.identity = identityOf(a.currentKey())
+			o.identity = a.limiter.identifier.of(a.currentKey())
 		}
 	}
 	reason := write.Accepted

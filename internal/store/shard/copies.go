@@ -8,18 +8,16 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/common/model"
-	"github.com/prometheus/prometheus/model/labels"
 
-	"github.com/fanoutdb/fanout/internal/base/budget"
 	"github.com/fanoutdb/fanout/internal/base/failure"
-	"github.com/fanoutdb/fanout/internal/base/pattern"
 	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 )
 
-// To users, the copies of a series are one series: the limits that they set count it once, and a deletion takes all that stands for it.
+// To users, the copies of a series are one series: the limits that they set count it once.
 
 // identityBytes is what an entry of identities takes, with the slack of a map.
 const identityBytes = 24
@@ -27,31 +25,43 @@ const identityBytes = 24
 // identities has the series that a tally has counted, as queries see them.
 type identities struct {
 	counted map[identity]struct{}
-	repeats int64 // the members of the population that have added none
+	repeats int64 // the members of the population that have added no series
+
+	// A stand-in is no series to users, and the series that it stands for may have been refused in another shard. So stand-ins have the same limits again.
+	standIns     tally
+	standInCount int64
 }
 
-// An identity is a hash of a series' labels that all its copies share. It is 0 for a stand-in, which is no series to users.
+// An identity is a hash of a series' labels that its copies and rivals share, which is odd. A stand-in's is even.
 type identity uint64
 
-func identityOf(key []byte) identity { return identityIn(index.SumOf(key, hashLabel)) }
+func (id identity) standsIn() bool { return id&1 == 0 }
 
-// identityIn takes the sum of hashLabel over a series' labels.
-func identityIn(sum index.Sum) identity {
-	if sum.A&1 != 0 {
+// An identifier finds identities as a shard of some cluster version does.
+// Before version 5 it knows only the rivals that differ by ".0", and all stand-ins have the identity 0, which never counts.
+type identifier version.Cluster
+
+func (v identifier) of(key []byte) identity { return v.in(index.SumOf(key, v.hashLabel)) }
+
+// in takes the sum of hashLabel over a series' labels.
+func (v identifier) in(sum index.Sum) identity {
+	if sum.A&1 != 0 && version.Cluster(v) < version.V5 {
 		return 0
 	}
-	return identity(sum.A | 1)
+	return identity(sum.A ^ 1)
 }
 
-// hashLabel returns a label's part in an identity as A, which is odd only if it marks a stand-in. B tells a tenant, a job and a metric from others.
-func hashLabel(name, value string) (part index.Sum) {
+// hashLabel returns a label's part in an identity as A, which is odd only if it marks a stand-in. B tells a tenant, a job, a metric and stand-ins from others.
+func (v identifier) hashLabel(name, value string) (part index.Sum) {
 	switch {
 	case name == pairs.StoredLabel && pairs.ParseSource(value).StandIn:
-		return index.Sum{A: 1}
+		return index.Sum{A: 1, B: 1}
 	case name == pairs.StoredLabel:
 		return part
-	case name == model.BucketLabel:
+	case name == model.BucketLabel && version.Cluster(v) < version.V5:
 		value = strings.TrimSuffix(value, ".0")
+	case name == model.BucketLabel:
+		value = pairs.Bound(value)
 	}
 	var hash xxhash.Digest
 	hash.ResetWithSeed(xxhash.Sum64String(name))
@@ -71,17 +81,22 @@ func (c *identities) has(id identity) bool {
 	return counted || id == 0
 }
 
-// add takes in a member of the population, and reports whether it counts. c may be nil.
-func (c *identities) add(id identity) bool {
+// join takes in a member of the population, and returns the tally in which it counts, or nil.
+func (t *tally) join(id identity) *tally {
+	c := t.identities
 	switch {
 	case c == nil:
+		return t
 	case c.has(id):
 		c.repeats++
-		return false
-	default:
-		c.counted[id] = struct{}{}
+		return nil
 	}
-	return true
+	if c.counted[id] = struct{}{}; !id.standsIn() {
+		return t
+	}
+	c.repeats++
+	c.standInCount++
+	return &c.standIns
 }
 
 // sendersAsked bounds the senders whose copies KnownCopies looks for. It takes the latest.
@@ -110,8 +125,11 @@ func (r *Replica) KnownCopies(ctx context.Context, keys [][]byte) (known []bool,
 				return found
 			})
 		}
-		bound, respelled := pairs.OtherSpelling(samples.KeyValue(key, model.BucketLabel))
-		known = append(known, hasAny(key) || respelled && hasAny(samples.SetLabel(slices.Clone(key), model.BucketLabel, bound)))
+		le := samples.KeyValue(key, model.BucketLabel)
+		hasRival := func(other string) bool {
+			return other != le && hasAny(samples.SetLabel(slices.Clone(key), model.BucketLabel, other))
+		}
+		known = append(known, hasAny(key) || slices.ContainsFunc(pairs.UsualSpellings(le), hasRival)) // To select the others would cost a flood of buckets too much.
 	}
 	return known, view.Verify()
 }
@@ -138,27 +156,4 @@ func withSource(key []byte, source string) []byte {
 		return index.DeleteLabel(key, pairs.StoredLabel)
 	}
 	return index.SetLabel(key, pairs.StoredLabel, source)
-}
-
-// selectWithStandIns selects as a query does, in a view of the series as they are stored. It takes a stand-in just if the selector takes the series that it stands for.
-func selectWithStandIns(view *samples.View, selector []*labels.Matcher, account *budget.Account) ([]samples.ID, error) {
-	ofQuantile := func(m *labels.Matcher) bool { return m.Name == model.QuantileLabel }
-	ids, err := view.For(selector).Select(selector, 0, account)
-	if err != nil || view.Turns() == nil || !slices.ContainsFunc(selector, ofQuantile) {
-		return ids, err
-	}
-	quantileOf := view.Label(model.QuantileLabel)
-	standsFor := func(id samples.ID) (quantile string, ok bool) {
-		quantile, ok = pairs.OtherSpelling(quantileOf(id))
-		return quantile, ok && pairs.ParseSource(view.Labels(id).Get(pairs.StoredLabel)).StandIn
-	}
-	ids = slices.DeleteFunc(ids, func(id samples.ID) bool { _, ok := standsFor(id); return ok })
-	anyQuantile := append(slices.DeleteFunc(slices.Clone(selector), ofQuantile), labels.MustNewMatcher(labels.MatchNotEqual, model.QuantileLabel, ""))
-	others, err := view.For(selector).Select(anyQuantile, 0, account)
-	return append(ids, slices.DeleteFunc(others, func(id samples.ID) bool {
-		quantile, ok := standsFor(id)
-		return !ok || slices.ContainsFunc(selector, func(m *labels.Matcher) bool {
-			return ofQuantile(m) && !(&pattern.Matcher{Matcher: m}).Matches(quantile)
-		})
-	})...), err
 }

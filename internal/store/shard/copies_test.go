@@ -30,7 +30,7 @@ func TestATallyIsKeptOnlyIfAPairsSeriesAreNearALimitWhenCountedOnce(t *testing.T
 		source := pairs.Source{Group: 1, Sender: []pairs.Sender{"a", "b"}[n%2]}
 		key := samples.AppendKey(nil, labels.FromStrings("__name__", "m", "job", "j", "n", fmt.Sprint(n/2), pairs.StoredLabel, source.Value()))
 		o := jobMetricOfKey(key)
-		if o.identity = identityOf(key); n%50 == 0 {
+		if o.identity = identifier(0).of(key); n%50 == 0 {
 			reset(&replicas[0])
 			replicas[1] = limiter{}
 			reset(&replicas[1])

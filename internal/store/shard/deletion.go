@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"runtime/debug"
 
@@ -128,14 +129,16 @@ func (m *Machine) survey(d Deletion, below samples.ID, account *budget.Account) 
 		if view.NamesSender(matchers) {
 			return nil, nil, failure.New(failure.BadData, "a deletion takes all HA senders' copies of a series: leave the replica label out of match[]")
 		}
-		if err := add(func(scope *budget.Account) ([]samples.ID, error) { return selectWithStandIns(view, matchers, scope) }); err != nil {
+		if err := add(func(scope *budget.Account) ([]samples.ID, error) {
+			return view.SelectWithFamilies(matchers, d.MinT, d.MaxT, scope)
+		}); err != nil {
 			return nil, nil, err
 		}
 	}
 	if err := add(func(scope *budget.Account) ([]samples.ID, error) { return d.members(view, scope) }); err != nil {
 		return nil, nil, err
 	}
-	reply, body, err := whollyCovered(view, selected, d.MinT, d.MaxT, account)
+	reply, body, err := whollyCovered(view, identifier(m.Version()), selected, d.MinT, d.MaxT, account)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -171,7 +174,7 @@ func straddler(view *samples.View, id samples.ID, first, last int64) *deletion.S
 }
 
 // whollyCovered is covered, but takes no HA sender's copy of a series while it leaves another. Queries see those as one, and a thinned copy is not whole by itself.
-func whollyCovered(view *samples.View, ids *index.Set, mint, maxt int64, account *budget.Account) (*deletion.Reply, *shardpb.Deletion, error) {
+func whollyCovered(view *samples.View, identifier identifier, ids *index.Set, mint, maxt int64, account *budget.Account) (*deletion.Reply, *shardpb.Deletion, error) {
 	reply, body := covered(view, ids, mint, maxt)
 	if reply.Series == 0 || view.Turns() == nil {
 		return reply, body, nil
@@ -179,7 +182,7 @@ func whollyCovered(view *samples.View, ids *index.Set, mint, maxt int64, account
 	var key []byte
 	identify := func(id samples.ID) identity {
 		key = view.AppendKey(key[:0], id)
-		return identityOf(key)
+		return identifier.of(key)
 	}
 	end := view.Generation().Next
 	taken, left := setOf(body, end), map[identity]samples.ID{}
@@ -191,7 +194,7 @@ func whollyCovered(view *samples.View, ids *index.Set, mint, maxt int64, account
 			left[identify(id)] = id
 		}
 	}
-	if delete(left, 0); len(left) == 0 { // which is the identity of the stand-ins
+	if maps.DeleteFunc(left, func(id identity, _ samples.ID) bool { return id.standsIn() }); len(left) == 0 {
 		return reply, body, nil
 	}
 	found := reply.Straddler
@@ -254,7 +257,7 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 	view := a.db.View()
 	defer view.Close()
 	end := view.Generation().Next
-	reply, body, _ := whollyCovered(view, setOf(proposed, end), proposed.MinT, proposed.MaxT, nil) // Only an account refuses.
+	reply, body, _ := whollyCovered(view, a.limiter.identifier, setOf(proposed, end), proposed.MinT, proposed.MaxT, nil) // Only an account refuses.
 	ids, change := setOf(body, end), changes.Change{MinT: math.MaxInt64, MaxT: math.MinInt64, Backfill: true}
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		first, last, _ := view.Span(id)

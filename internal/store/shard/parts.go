@@ -69,7 +69,7 @@ func (pastPart) save(m *Machine, s *shardpb.State) {
 func (pastPart) load(m *Machine, s *shardpb.State) error {
 	m.setPast(s)
 	m.setHash(applyHashOf(s.Hash))
-	m.reached = version.Cluster(s.Version)
+	m.reached, m.limiter.identifier = version.Cluster(s.Version), identifier(s.Version)
 	return nil
 }
 

@@ -83,7 +83,8 @@ type limiter struct {
 	tallies [samples.Populations]*tally // nil while the limits are distant
 	changed bool                        // since the last publish
 	// hasCopies has the tally of active series count each only once: see identities.
-	hasCopies bool
+	hasCopies  bool
+	identifier identifier
 	// atMost, unless it is 0, is what the last such tally had counted, and all copies that have become active since.
 	// It outlasts the period, so that a pair which is far from its limits is seldom counted.
 	atMost int64
@@ -110,7 +111,7 @@ func (l *limiter) tally(p samples.Population) *tally {
 	l.count(t, l.db.Members(p), 1)
 	// Copies may only have made the limits seem near. A tally would then refuse nothing. The margin keeps the next count far off.
 	if t.identities != nil {
-		if l.atMost = max(l.total(p), 1); l.limits[p].distant(l.atMost + l.atMost/4) {
+		if l.atMost = max(l.total(p), t.identities.standInCount, 1); l.limits[p].distant(l.atMost + l.atMost/4) {
 			l.tallies[p] = nil
 		}
 	}
@@ -140,6 +141,7 @@ func (l *limiter) bytes() int64 {
 func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 	type group struct {
 		jobMetric
+		in     *tally
 		series int32
 	}
 	names := l.db.Names()
@@ -147,24 +149,24 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 	jobMetricOf, gathered := jobMetricsIn(names), map[uint64]*group{}
 	flush := func() {
 		for _, g := range gathered {
-			t.add(g.jobMetric, g.series)
+			g.in.add(g.jobMetric, g.series)
 		}
 		clear(gathered)
 	}
-	groupOf := func(id samples.ID) (key uint64, counts bool) {
-		return jobMetricOf(id).hashes[write.JobMetricScope], true
+	groupOf := func(id samples.ID) (key uint64, in *tally) {
+		return jobMetricOf(id).hashes[write.JobMetricScope], t
 	}
 	if t.identities != nil {
-		sumOf := names.Sums(hashLabel)
-		groupOf = func(id samples.ID) (uint64, bool) {
+		sumOf := names.Sums(l.identifier.hashLabel)
+		groupOf = func(id samples.ID) (uint64, *tally) {
 			sum := sumOf(id)
-			return sum.B, t.identities.add(identityIn(sum))
+			return sum.B, t.join(l.identifier.in(sum))
 		}
 	}
 	for id := range ids {
 		const mostGathered = 8192
-		key, counts := groupOf(id)
-		if !counts {
+		key, in := groupOf(id)
+		if in == nil {
 			continue
 		}
 		if g := gathered[key]; g != nil {
@@ -174,7 +176,7 @@ func (l *limiter) count(t *tally, ids iter.Seq[samples.ID], sign int32) {
 		if len(gathered) == mostGathered {
 			flush()
 		}
-		gathered[key] = &group{jobMetricOf(id), sign}
+		gathered[key] = &group{jobMetricOf(id), in, sign}
 	}
 	flush()
 }
@@ -197,6 +199,11 @@ func (l *limiter) check(p samples.Population, o jobMetric, beyond excess) write.
 	if t == nil || t.identities.has(o.identity) {
 		return write.Accepted
 	}
+	refuse := func(scope write.Scope) write.Reason { return l.refuse(p, scope, o) }
+	if t.identities != nil && o.identity.standsIn() {
+		t, total = &t.identities.standIns, t.identities.standInCount
+		refuse = func(scope write.Scope) write.Reason { return write.LimitReason(p, scope) } // That scope may still take series.
+	}
 	if o.metric == samples.RuleState && t.hasRoomForState(o, limits.allow(write.ShardScope, 0)/ruleStateShare) {
 		return write.Accepted
 	}
@@ -209,7 +216,7 @@ func (l *limiter) check(p samples.Population, o jobMetric, beyond excess) write.
 		return series * (job - beyond.job) / job
 	}
 	if total >= limits.allow(write.ShardScope, 0) { // first, since then every scope is at its limit
-		return l.refuse(p, write.ShardScope, o)
+		return refuse(write.ShardScope)
 	}
 	for scope := range write.ShardScope {
 		own := min(ofJob(t.count(scope, o)), total)
@@ -219,12 +226,12 @@ func (l *limiter) check(p samples.Population, o jobMetric, beyond excess) write.
 			own -= min(ofJob(t.largestGroup(scope, o)), own)
 		}
 		if own >= limits.allow(scope, total-own) {
-			return l.refuse(p, scope, o)
+			return refuse(scope)
 		}
 	}
 	// However many jobs and metrics a tenant makes up, it leaves the others an eighth of the room.
 	if own := min(t.tenants.count(o.tenant)-max(beyond.shard, beyond.job), total); o.tenant != 0 && own/7 >= limits.allow(write.ShardScope, total) {
-		return l.refuse(p, write.ShardScope, o)
+		return refuse(write.ShardScope)
 	}
 	return write.Accepted
 }
@@ -234,8 +241,11 @@ func (l *limiter) added(p samples.Population, o jobMetric) {
 	if p == samples.ActiveSeries && l.atMost > 0 {
 		l.atMost++
 	}
-	if l.changed = true; l.tallies[p] != nil && l.tallies[p].identities.add(o.identity) {
-		l.tallies[p].add(o, 1)
+	if l.changed = true; l.tallies[p] == nil {
+		return
+	}
+	if in := l.tallies[p].join(o.identity); in != nil {
+		in.add(o, 1)
 	}
 }
 

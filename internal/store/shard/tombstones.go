@@ -96,6 +96,15 @@ func hashOfSeries(key []byte) uint64 {
 	return binary.LittleEndian.Uint64(digest[:])
 }
 
+// hashOfRivals is the same for all copies that spell one bound. ok is false for any other series.
+func hashOfRivals(key []byte) (hash uint64, ok bool) {
+	le := samples.KeyValue(key, model.BucketLabel)
+	if le == "" || samples.KeyValue(key, pairs.StoredLabel) == "" {
+		return 0, false
+	}
+	return ^hashOfSeries(samples.SetLabel(slices.Clone(key), model.BucketLabel, pairs.Bound(le))), true
+}
+
 func (o jobMetric) tombstoneHashes() [levels]uint64 {
 	return [levels]uint64{ofMetric: o.hashes[write.JobMetricScope], ofTenant: o.tenant}
 }
@@ -129,6 +138,10 @@ func (ts *tombstones) cover(id samples.ID, key []byte, at int64) bool {
 		t, found := ts.byHash[level][hash]
 		return found && t.covers(id, at)
 	}
+	if hash, ok := hashOfRivals(key); ok && has(ofSeries, hash) {
+		return true
+	}
+	// The tombstones from before cluster version 5 have only the hash of one spelling.
 	bound, respelled := pairs.OtherSpelling(samples.KeyValue(key, model.BucketLabel))
 	if respelled && samples.KeyValue(key, pairs.StoredLabel) != "" && has(ofSeries, hashOfSeries(samples.SetLabel(slices.Clone(key), model.BucketLabel, bound))) {
 		return true
@@ -196,7 +209,9 @@ func (tombstonesPart) erase(a *entryWriter, ids *index.Set) {
 		if !ts.isFull(ofSeries) { // To read millions of keys would hold up the shard's writes.
 			key = view.AppendKey(key[:0], id)
 			ts.put(ofSeries, hashOfSeries(key), t)
-			continue
+			if hash, ok := hashOfRivals(key); !ok || a.version < version.V5 || ts.put(ofSeries, hash, t) {
+				continue
+			}
 		}
 		hashes := jobMetricOf(id).tombstoneHashes()
 		for level := ofMetric; !ts.put(level, hashes[level], t); {

@@ -134,7 +134,7 @@ func TestATombstoneStopsEverySendersCopy(t *testing.T) {
 	}
 	require.Empty(t, l.write(sampleOf(epoch, "a", "le", "1", pairs.StoredLabel, from("0"))))
 	require.EqualValues(t, 1, l.delete("a"))
-	for _, copied := range [][]string{{"le", "1", pairs.StoredLabel, from("1")}, {"le", "1.0", pairs.StoredLabel, from("1")}, {"le", "1"}} {
+	for _, copied := range [][]string{{"le", "1", pairs.StoredLabel, from("1")}, {"le", "1.0", pairs.StoredLabel, from("1")}, {"le", "1e0", pairs.StoredLabel, from("1")}, {"le", "1"}} {
 		require.Equal(t, write.Deleted, l.verdict(sampleOf(epoch-second, "a", copied...)))
 		require.Equal(t, write.Accepted, l.verdict(sampleOf(epoch+second, "a", copied...)))
 		require.Equal(t, write.Deleted, l.verdict(sampleOf(epoch, "a", copied...)), "though the series has begun again")

@@ -11,6 +11,8 @@ import (
 	"github.com/prometheus/prometheus/promql/parser"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -279,4 +281,31 @@ func selectorsOf(t *testing.T, texts ...string) [][]*labels.Matcher {
 	selectors, err := parser.NewParser(parser.Options{}).ParseMetricSelectors(texts)
 	require.NoError(t, err)
 	return selectors
+}
+
+func TestStandInsHaveTheLimitsOfSeriesAgain(t *testing.T) {
+	l := limitedTo(t, 100)
+	l.change(func(s *settings.Settings) { s.ClusterVersion = version.V5 })
+	series := many("j*", "m*", 0, 110, l.now)
+	for _, standIn := range []bool{true, false} {
+		for _, s := range []pairs.Source{senderB, senderA} {
+			l.wait(second)
+			s.StandIn = standIn
+			requireAdmits(t, 100, 110, samples.ActiveSeries, write.ShardScope, l.send(s, series...))
+			l.restart()
+		}
+	}
+	require.EqualValues(t, 400, l.db.Count(samples.StoredSeries))
+}
+
+func TestLimitsCountEachSpellingOfABoundOnceFromVersion5(t *testing.T) {
+	l := limitedTo(t, 100)
+	bucket := func(le string) write.Record { return sampleOf(l.now, "b", "job", "other", "le", le) }
+	require.Empty(t, l.send(senderA, bucket("1800000")))
+	l.send(senderA, many("j*", "m*", 0, 110, l.now)...)
+	l.wait(second)
+	require.NotEmpty(t, l.send(senderB, bucket("1.8e+06")), "as replicas of version 4 decide")
+	l.change(func(s *settings.Settings) { s.ClusterVersion = version.V5 })
+	l.wait(second)
+	require.Empty(t, l.send(senderB, bucket("1.8e+06")))
 }

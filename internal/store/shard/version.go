@@ -36,7 +36,11 @@ func (m *Machine) reach(next version.Cluster, stamp int64) {
 		m.inheritElections()
 	}
 	before := m.reached
-	m.reached = next
+	m.reached, m.limiter.identifier = next, identifier(next)
+	if before < version.V5 && next >= version.V5 && m.limiter.hasCopies {
+		m.limiter.atMost = 0
+		m.makeRoom()
+	}
 	if before < version.V5 {
 		m.noteUntold(stamp + write.MaxAhead.Milliseconds())
 	}

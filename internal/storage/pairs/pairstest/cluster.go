@@ -2,8 +2,10 @@ package pairstest
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/prometheus/model/labels"
 
@@ -22,9 +24,10 @@ type Sent struct {
 type Cluster struct {
 	SiteLabels []string
 
-	pulses  map[pairs.Group]map[pairs.Sender][]int64
-	series  map[string]*series // by Name
-	origins map[string]*origin // by the tenant and the labels that were sent
+	pulses    map[pairs.Group]map[pairs.Sender][]int64
+	series    map[string]*series  // by Name
+	spellings map[string][]string // the names of the series of each family
+	origins   map[string]*origin  // by the tenant and the labels that were sent
 }
 
 type origin struct {
@@ -37,6 +40,14 @@ type origin struct {
 type series struct {
 	labels labels.Labels // with the tenant's
 	copies map[pairs.Source]map[int64]Sample
+}
+
+// family is the same for series that differ only in how le spells one number.
+func (s *series) family() string {
+	if n, err := strconv.ParseFloat(s.labels.Get(labels.BucketLabel), 64); err == nil {
+		return labels.NewBuilder(s.labels).Set(labels.BucketLabel, fmt.Sprint(n)).Labels().String()
+	}
+	return s.labels.String()
 }
 
 // Name returns the key under which Views has a tenant's series.
@@ -67,6 +78,7 @@ func (c *Cluster) sourceOf(owner string, sent labels.Labels) (pairs.Source, labe
 func (c *Cluster) Write(all ...Sent) {
 	if c.series == nil {
 		c.pulses, c.series, c.origins = map[pairs.Group]map[pairs.Sender][]int64{}, map[string]*series{}, map[string]*origin{}
+		c.spellings = map[string][]string{}
 	}
 	for _, s := range all {
 		key := s.Tenant + "|" + string(s.Labels.Bytes(nil))
@@ -95,6 +107,8 @@ func (c *Cluster) Write(all ...Sent) {
 func (c *Cluster) store(name string, shown labels.Labels, source pairs.Source, s Sample) {
 	if c.series[name] == nil {
 		c.series[name] = &series{shown, map[pairs.Source]map[int64]Sample{}}
+		family := c.series[name].family()
+		c.spellings[family] = append(c.spellings[family], name)
 	}
 	copies := c.series[name].copies
 	if copies[source] == nil {
@@ -149,8 +163,10 @@ func (c *Cluster) copiesOf(s *series) map[pairs.Source]History {
 		}
 	}
 	add(s)
-	if rival, ok := pairs.Rival(s.labels); ok && c.series[rival.String()] != nil {
-		add(c.series[rival.String()])
+	for _, name := range c.spellings[s.family()] {
+		if rival := c.series[name]; rival != nil && rival != s {
+			add(rival)
+		}
 	}
 	for source, own := range copies {
 		slices.SortFunc(own, func(a, b Sample) int { return cmp.Or(cmp.Compare(a.T, b.T), cmp.Compare(a.rank(), b.rank())) })
