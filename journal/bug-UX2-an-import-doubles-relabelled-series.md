@@ -10,4 +10,4 @@
 
 **Cost.** One more read for each 500 changed series and day, and another of the source where they overlap.
 
-**Test.** `TestAnImportCountsARelabelledSeriesOnce`.
+**Test.** `TestAnImportCountsARelabelledSeriesOnce` and `TestAStandbyFillsARelabelledSeriesHoleWithoutAGap`.

@@ -71,3 +71,18 @@ func TestAnImportCountsARelabelledSeriesOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestAStandbyFillsARelabelledSeriesHoleWithoutAGap(t *testing.T) {
+	t.Parallel()
+	c, dir := small(t, "--runtime-config.file", file(t, "overrides: {anonymous: {drop_labels: [id]}}")), t.TempDir()
+	for _, second := range []time.Duration{0, 1200} {
+		for _, name := range []string{"up", "cpu"} {
+			c.Backfill(harness.Series(origin.Add(second*time.Second), 15*time.Second, 20, func(int) float64 { return 1 }, name, "job", "j", "site", "eu")).OK()
+		}
+	}
+	uploaded(t, dir, map[string]string{"site": "eu", "replica": "b"}, counter(7, 1500, 1, "up", "job", "j"), counter(7, 1500, 1, "cpu", "job", "j", "id", "1"))
+	harness.MustRun(t, importInto(t, c, dir)...)
+	for second := 10; second < 1500; second += 60 {
+		require.Len(t, answer(t, c, "cpu", second), 1, second)
+	}
+}

@@ -131,6 +131,9 @@ func (w *writer) compareChanged(ctx context.Context, some []changed, p part, sto
 		if err := cmp.Or(hasErr, err); err != nil {
 			return err
 		}
+		if len(has) > 0 && len(sentAsIs) == 0 { // or it would be ended where another replica takes over, as a series that the replica lacks
+			stored.take(c.live)
+		}
 		if err := w.addSeries(ctx, c.pieces, p, stored, outside(sentAsIs, has)); err != nil {
 			return err
 		}
