@@ -119,14 +119,25 @@ func (s *server) labelValuesCardinality(c *call) error {
 		if err != nil {
 			return stats, err
 		}
-		total, all := int64(0), []object{}
-		for _, name := range names {
-			result, err := s.Query.Query(ctx, query.Request{Text: r.countBy(name), Start: now.UnixMilli(), End: now.UnixMilli(), Options: options}, c.account)
+		options.NoStore, options.CountsSeries = true, true
+		count := func(r cardinalityRequest, by string) (cardinality.Counts, error) {
+			result, err := s.Query.Query(ctx, query.Request{Text: r.countBy(by), Start: now.UnixMilli(), End: now.UnixMilli(), Options: options}, c.account)
 			if err != nil {
+				return nil, err
+			}
+			stats = result.Stats
+			return countsIn(c, result.Result, by)
+		}
+		total, all := int64(0), []object{}
+		if len(r.selector) > 1 { // As in Mimir, the total is of all series.
+			series, err := count(cardinalityRequest{selector: r.selector[:1], window: r.window}, model.JobLabel)
+			if total = sum(series); err != nil {
 				return stats, err
 			}
-			series, err := countsIn(c, result.Result, name)
-			if stats = result.Stats; err != nil {
+		}
+		for _, name := range names {
+			series, err := count(r, name)
+			if err != nil {
 				return stats, err
 			}
 			total = max(total, sum(series))

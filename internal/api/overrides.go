@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/go-json-experiment/json"
@@ -11,7 +12,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/overrides"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
-	"github.com/fanoutdb/fanout/internal/base/tenant"
 )
 
 func (s *server) overridesRoutes() {
@@ -60,22 +60,18 @@ func (s *server) checkOverrides(c *call, r overrides.Read) error {
 
 // cancelBlocked ends the reads that new overrides block. They could otherwise go on for the cache until their timeout.
 func (s *server) cancelBlocked(o *overrides.Overrides) {
-	for name, t := range o.Tenants {
-		if len(t.Blocked) == 0 || s.Tenants == nil && name != s.Query.Settings().Heir() {
-			continue
+	for _, q := range s.Query.Running.All() {
+		read := overrides.Read{Dashboard: q.Dashboard}
+		if path := strings.TrimSuffix(q.Path, "/"); strings.HasSuffix(path, "/query") || strings.HasSuffix(path, "/query_range") {
+			read.Query = q.Text
 		}
-		var one tenant.Scope
-		if s.Tenants != nil {
-			one, _ = s.Query.Settings().Scope(name) // It fails only while no read can run.
+		names := q.Tenants.Names()
+		if s.Tenants == nil {
+			names = []string{s.Query.Settings().Heir()}
 		}
-		for _, q := range s.Query.Running.Of(one) {
-			read := overrides.Read{Dashboard: q.Dashboard}
-			if path := strings.TrimSuffix(q.Path, "/"); strings.HasSuffix(path, "/query") || strings.HasSuffix(path, "/query_range") {
-				read.Query = q.Text
-			}
-			if errors.Is(t.Refusal(read), overrides.ErrBlocked) && s.Query.Running.Cancel(q.ID, one) {
-				s.Logger.Info("cancelled a query that the overrides now block", "tenant", name, "query", q.Text)
-			}
+		blocks := func(name string) bool { return errors.Is(o.Of(name).Refusal(read), overrides.ErrBlocked) }
+		if slices.ContainsFunc(names, blocks) && s.Query.Running.Cancel(q.ID, q.Tenants) {
+			s.Logger.Info("cancelled a query that the overrides now block", "tenant", strings.Join(names, "|"), "query", q.Text)
 		}
 	}
 }

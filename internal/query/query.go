@@ -41,6 +41,8 @@ type Options struct {
 
 	NoStore bool // neither read nor fill any cache
 	Strong  bool // see every write acknowledged before the read began
+	// CountsSeries lifts the tenants' own budget of series. It needs NoStore, so that this node evaluates the read.
+	CountsSeries bool
 
 	Client string         // who asks; each client gets a fair share of the stores
 	Payer  *running.Query // is held and charged by all its work; nil for the cluster's own

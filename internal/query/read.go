@@ -46,7 +46,11 @@ func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o
 	}
 	demand.Retention = view.Retention.For(o.Tenants)
 	if n.config.Budgets != nil && (o.Payer != nil || o.Renewal) && !o.Rule {
-		account.SetLimits(n.config.Budgets(o.Tenants, n.config.Pool.Limits))
+		limits := n.config.Budgets(o.Tenants, n.config.Pool.Limits)
+		if o.CountsSeries {
+			limits.Series = max(limits.Series, n.config.Pool.Limits.Series)
+		}
+		account.SetLimits(limits)
 	}
 	read := &dispatch.Read{Dispatcher: n.dispatcher, Tenants: o.Tenants, View: view, Demand: demand, Cached: !o.NoStore && !o.Strong, Request: o.admission(ctx), Linger: o.Linger, Account: account, Payer: o.Payer}
 	read.AnyBuild = p == nil || !read.Cached && p.IsForEngine()

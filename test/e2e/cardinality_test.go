@@ -26,7 +26,7 @@ func TestMimirsCardinalityAPI(t *testing.T) {
 		{"label_name": "pod", "label_values_count": 3, "series_count": 4, "cardinality": [{"label_value": "1", "series_count": 2}]},
 		{"label_name": "job", "label_values_count": 1, "series_count": 3, "cardinality": [{"label_value": "api", "series_count": 3}]}]}`,
 		get("label_values", "label_names[]", "job", "label_names[]", "pod", "label_names[]", "no.such", "limit", "1"))
-	require.JSONEq(t, `{"series_count_total": 1, "labels": [
+	require.JSONEq(t, `{"series_count_total": 3, "labels": [
 		{"label_name": "__name__", "label_values_count": 1, "series_count": 1, "cardinality": [{"label_value": "b", "series_count": 1}]}]}`,
 		get("label_values", "label_names[]", "__name__", "selector", "b", "count_method", "active"))
 	require.JSONEq(t, `{"status": "success", "data": [{"__name__": "b", "job": "api", "pod": "1"}]}`, get("active_series", "selector", "b"))

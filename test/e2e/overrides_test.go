@@ -61,6 +61,7 @@ overrides:
 		require.Contains(t, refused.Body, "ask the platform team")
 		require.Equal(t, http.StatusBadRequest, ruby.With("X-Dashboard-Uid", "wall").Get("/api/v1/labels").Code)
 		require.Contains(t, ruby.QueryRange("max(wild)", end.Add(-2*time.Hour), end, time.Minute).Body, "the tenant's budget")
+		require.Contains(t, ruby.Get("/api/v1/cardinality/label_values", "label_names[]", "__name__").OK().Body, `"wild"`)
 	}
 	explode(ruby, 200).OK()
 	awaitValue(t, ruby, `count(steady{hash=""})`, 1)

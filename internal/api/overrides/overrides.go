@@ -93,7 +93,7 @@ func (d *duration) UnmarshalYAML(node *yaml.Node) error {
 func (d duration) MarshalYAML() (any, error) { return model.Duration(d).String(), nil }
 
 // unknownKey matches the library's error, which names a type of Go.
-var unknownKey = regexp.MustCompile(`field (.*) not found in type \S+`)
+var unknownKey = regexp.MustCompile(`field (.*?) not found in type [\w.]+`)
 
 // noOverrides is how a file says that there are none.
 const noOverrides = "overrides: {}"
@@ -233,8 +233,11 @@ func (t *Tenant) InForce(limits settings.Limits, retention time.Duration, flags 
 		QuerySeries: count(budgets.Series), QueryCPU: duration(budgets.CPU), QueryTransfer: size(budgets.Transfer), ResultSize: size(budgets.Result),
 	}
 	shown := map[string]any{"compactor_blocks_retention_period_seconds": int64(retention.Seconds())} // as Mimir names it there
+	inFlow := struct {                                                                               // The library cannot read back a block of text that begins with white space.
+		All Tenant `yaml:",flow"`
+	}{all}
 	var node yaml.Node
-	if err := cmp.Or(node.Encode(all), node.Decode(&shown)); err != nil {
+	if err := cmp.Or(node.Encode(inFlow), node.Decode(&struct{ All *map[string]any }{&shown})); err != nil {
 		panic(err) // as in Text
 	}
 	return shown

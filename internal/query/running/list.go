@@ -59,15 +59,18 @@ func (l *List) Len() int {
 }
 
 // Of returns the queries of some tenants, the oldest first.
-func (l *List) Of(tenants tenant.Scope) (entries []Entry) {
+func (l *List) Of(tenants tenant.Scope) []Entry {
+	return slices.DeleteFunc(l.All(), func(e Entry) bool { return !tenants.Includes(e.Tenants.String()) })
+}
+
+// All returns those of every tenant, the oldest first.
+func (l *List) All() (entries []Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, q := range l.queries {
-		if tenants.Includes(q.Tenants.String()) {
-			q.mu.Lock()
-			entries = append(entries, Entry{q.Description, q.id, q.began, q.phase != asked})
-			q.mu.Unlock()
-		}
+		q.mu.Lock()
+		entries = append(entries, Entry{q.Description, q.id, q.began, q.phase != asked})
+		q.mu.Unlock()
 	}
 	slices.SortFunc(entries, func(a, b Entry) int { return cmp.Or(a.Began.Compare(b.Began), cmp.Compare(a.ID, b.ID)) })
 	return entries
