@@ -208,8 +208,8 @@ func (b *backlog) note(d ingest.Delivery, now int64, lateWindow time.Duration) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if d.PutOff {
-		if w := b.waitFor(d.Tenant, b.all.from); w.from != 0 {
-			w.putOff(now)
+		if own := b.tenants[d.Tenant]; b.all.lastsUntil(now, b.ended) || own != nil && own.lastsUntil(now, b.ended) {
+			b.waitFor(d.Tenant, b.all.from).putOff(now)
 		}
 		return
 	}
@@ -228,7 +228,7 @@ func (b *backlog) watch(v *feed.View, others []string, turnedAway int64) (quiet 
 	if v.Uptime.Ended != 0 && v.Uptime.Began >= b.ended {
 		b.advance(v)
 	}
-	if b.all.from != 0 && turnedAway > b.ended {
+	if turnedAway > b.ended && b.all.lastsUntil(turnedAway, b.ended) {
 		b.all.putOff(turnedAway)
 	}
 	expects := b.all.expects()

@@ -62,6 +62,19 @@ func (w *wait) retryWait(until int64) int64 {
 // putOff notes that a sender was told to try again.
 func (w *wait) putOff(at int64) { w.retryBy = max(w.retryBy, at+w.retryWait(at)) }
 
+// lastsUntil reports whether some sender is still awaited at a time. A node that has just started waits only to find
+// that out, and a sender that it refuses meanwhile has nothing to do with the outage.
+func (w *wait) lastsUntil(t, outageEnded int64) bool {
+	if w.from == 0 {
+		return false
+	}
+	due := max(outageEnded+w.retryWait(outageEnded), w.retryBy)
+	for _, other := range w.watches {
+		due = max(due, other.until)
+	}
+	return t <= due
+}
+
 // dueBy returns until when more of the backlog is expected.
 func (w *wait) dueBy(now, outageEnded int64) int64 {
 	if now != w.watchedAt { // It looks at every queue.
@@ -142,7 +155,7 @@ func (w *wait) news(outageEnded int64) *rulespb.Backlog {
 func (w *wait) follow(node string, news *rulespb.Backlog, askedAt, now int64) {
 	most := now + (mostRetryWait + 2*patience).Milliseconds()
 	for id, other := range news.GetWatches() {
-		if id != w.self && other.GetVersion() > w.watches[id].version {
+		if known, has := w.watches[id]; id != w.self && other.GetVersion() > known.version && (has || w.from != 0) {
 			w.watches[id] = watch{other.Version, min(other.Until, most), now}
 		}
 	}

@@ -262,3 +262,23 @@ func (w *world) onlyFirstNews() *world {
 	}
 	return first
 }
+
+func TestANodeThatStartsAfterTheWaitBeginsNoOtherForLaterRefusals(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.hasTenants = true
+		require.NoError(t, os.Mkdir(filepath.Join(w.dir, "floods"), 0o700))
+		w.save("floods/rules", `groups: [{name: g, rules: [{record: x, expr: vector(1)}]}]`)
+		w.start("a")
+		time.Sleep(10 * time.Second)
+		w.loseQuorum(10 * time.Second)
+		time.Sleep(time.Minute)
+		w.turnedAway.Store(time.Now().UnixMilli())
+		w.start("b")
+		_, _ = w.ruler("b").horizon() // It has seen the outage, and has yet to hear the other node.
+		for range 30 {
+			w.ruler("b").delivered(ingest.Delivery{Tenant: "floods", PutOff: true})
+			time.Sleep(time.Second)
+		}
+		require.Less(t, w.behind("x"), 2*time.Second)
+	})
+}
