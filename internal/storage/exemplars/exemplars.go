@@ -6,6 +6,7 @@ package exemplars
 
 import (
 	"cmp"
+	"container/heap"
 	"hash/maphash"
 	"iter"
 	"maps"
@@ -43,15 +44,43 @@ type Item struct {
 type Ring struct {
 	mu      sync.Mutex
 	shelves map[string]*shelf // by the value of tenant.StoredLabel
+	bySize  largestFirst
 	bytes   int64
 }
 
 // A shelf is one tenant's part of a ring.
 type shelf struct {
+	owner string
+	rank  int // in Ring.bySize
 	contents
 	places map[uint64]int32    // in series, by a hash of the key
 	has    map[uint64]struct{} // a hash of each entry
 	bytes  int64
+}
+
+// largestFirst is a heap of shelves. Replicas must agree on which is trimmed, so the owners decide between equals.
+type largestFirst []*shelf
+
+func (h largestFirst) Len() int { return len(h) }
+
+func (h largestFirst) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(h[i].bytes, h[j].bytes), cmp.Compare(h[i].owner, h[j].owner)) > 0
+}
+
+func (h largestFirst) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].rank, h[j].rank = i, j
+}
+
+func (h *largestFirst) Push(s any) {
+	s.(*shelf).rank = len(*h)
+	*h = append(*h, s.(*shelf))
+}
+
+func (h *largestFirst) Pop() any {
+	s := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return s
 }
 
 // contents are only appended to, so a copy can be read without the lock.
@@ -70,8 +99,8 @@ func (c contents) item(e entry) Item { return Item{c.series[e.place], e.serial, 
 
 var seed = maphash.MakeSeed()
 
-func newShelf(entries int) *shelf {
-	return &shelf{contents: contents{entries: make([]entry, 0, entries)}, places: map[uint64]int32{}, has: make(map[uint64]struct{}, entries), bytes: shelfBytes}
+func newShelf(owner string, entries int) *shelf {
+	return &shelf{owner: owner, contents: contents{entries: make([]entry, 0, entries)}, places: map[uint64]int32{}, has: make(map[uint64]struct{}, entries), bytes: shelfBytes}
 }
 
 // add calls keep for the key of a series that is new to the shelf.
@@ -98,16 +127,18 @@ func (r *Ring) Add(item Item, limit int64) {
 	owner := samples.KeyValue(item.Series, tenant.StoredLabel)
 	s := r.shelves[owner]
 	if s == nil {
-		s = newShelf(0)
+		s = newShelf(strings.Clone(owner), 0)
 		if r.shelves == nil {
 			r.shelves = map[string]*shelf{}
 		}
-		r.shelves[strings.Clone(owner)] = s
+		r.shelves[s.owner] = s
+		heap.Push(&r.bySize, s)
 		r.bytes += s.bytes
 	}
 	before := s.bytes
 	s.add(item, slices.Clone)
 	r.bytes += s.bytes - before
+	heap.Fix(&r.bySize, s.rank)
 	r.trim(limit)
 }
 
@@ -121,18 +152,16 @@ func (r *Ring) Trim(limit int64) {
 // trim takes a sixteenth of a shelf at a time, since it must copy the rest.
 func (r *Ring) trim(limit int64) {
 	for r.bytes > max(limit, 0) {
-		owner := slices.MaxFunc(slices.Collect(maps.Keys(r.shelves)), func(a, b string) int {
-			return cmp.Or(cmp.Compare(r.shelves[a].bytes, r.shelves[b].bytes), cmp.Compare(a, b))
-		})
-		entries := r.shelves[owner].entries
-		r.refill(owner, entries[len(entries)/16+1:])
+		s := r.bySize[0]
+		r.refill(s.owner, s.entries[len(s.entries)/16+1:])
 	}
 }
 
 // refill replaces a shelf by one with only some of its entries, so that no memory stays behind uncounted.
 func (r *Ring) refill(owner string, kept []entry) {
-	old, s := r.shelves[owner], newShelf(len(kept))
+	old, s := r.shelves[owner], newShelf(owner, len(kept))
 	r.bytes -= old.bytes
+	heap.Remove(&r.bySize, old.rank)
 	if len(kept) == 0 {
 		delete(r.shelves, owner)
 		return
@@ -141,6 +170,7 @@ func (r *Ring) refill(owner string, kept []entry) {
 		s.add(old.item(e), slices.Clip)
 	}
 	r.shelves[owner] = s
+	heap.Push(&r.bySize, s)
 	r.bytes += s.bytes
 }
 
@@ -159,7 +189,7 @@ func (r *Ring) Drop(picks func(Item) bool) {
 func (r *Ring) Clear() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.shelves, r.bytes = nil, 0
+	r.shelves, r.bySize, r.bytes = nil, nil, 0
 }
 
 // Bytes returns the memory that the ring takes, which is 0 if it is empty.
