@@ -45,7 +45,7 @@ func TestOnlyAStatedWishShortensARetention(t *testing.T) {
 		t.Run(fmt.Sprint("-slips.first=", seed), func(t *testing.T) {
 			bubble.Test(t, func(t *testing.T) {
 				o := newOperator(t, seed)
-				steps := []func(){o.edit, o.edit, o.edit, o.slip, o.slip, o.restart, o.restart, o.command, o.command, o.command, o.rename, o.rename, o.backUp, o.restore}
+				steps := []func(){o.edit, o.edit, o.edit, o.slip, o.slip, o.restart, o.restart, o.anyCommand, o.anyCommand, o.anyCommand, o.editAndCut, o.rename, o.rename, o.backUp, o.restore}
 				for range 14 {
 					pick(o, steps...)()
 					o.watchFor(pick(o, 0, time.Second, 3*time.Second, overrides.Period+4*time.Second))
@@ -311,26 +311,44 @@ func (o *operator) allow(s storedSeries, least time.Duration, by string) {
 	o.permits[s] = append(live, permit{least, by, time.Now().Add(3 * time.Second)})
 }
 
-func (o *operator) command() {
+// These say whose retention a command sets.
+const (
+	ofCluster = iota
+	ofTenant
+	ofSelector
+)
+
+func (o *operator) anyCommand() {
+	o.command(pick(o, ofCluster, ofTenant, ofSelector), o.someRetention())
+}
+
+// editAndCut moves retentions from the cluster into the files, and does not wait for the nodes to read those.
+func (o *operator) editAndCut() {
+	o.command(ofCluster, 400*24*time.Hour)
+	o.edit()
+	o.command(ofCluster, month)
+}
+
+func (o *operator) command(kind int, keep time.Duration) {
 	var c admin.SettingsChange
-	kind, keep, of := o.rng.IntN(3), o.someRetention(), pick(o, storedSeriesKinds...)
-	if kind > 0 && o.rng.IntN(4) == 0 {
+	of := pick(o, storedSeriesKinds...)
+	if kind != ofCluster && o.rng.IntN(4) == 0 {
 		keep = 0
 	}
 	anyTenant, anyJob := o.rng.IntN(2) == 0, o.rng.IntN(4) == 0
 	for _, s := range storedSeriesKinds {
 		least, concerns := keep, s.tenant == of.tenant
 		switch kind {
-		case 0: // The cluster's is only for those that no running node's file gives a longer one.
+		case ofCluster: // The cluster's is only for those that no running node's file gives a longer one.
 			c.Values, concerns = settings.Values{settings.RetentionName: int64(keep)}, o.feed.Settings().Rules().OfTenant(o.nameOf(s), 0) == 0
 			for _, n := range o.nodes {
 				if n.file != nil && n.follow {
 					least = max(least, n.states[o.nameOf(s)])
 				}
 			}
-		case 1:
+		case ofTenant:
 			c.Retentions.Tenants = map[string]time.Duration{o.nameOf(of): keep}
-		case 2:
+		case ofSelector:
 			selector := fmt.Sprintf("{%s=%q,job=%q}", tenant.ShownLabel, o.nameOf(of), of.job)
 			if concerns = s == of; anyTenant {
 				selector, concerns = fmt.Sprintf("{job=%q}", of.job), s.job == of.job
