@@ -37,6 +37,11 @@ Only the last was built. The others were weighed and not measured.
 
 A restored shard 0 was recognised only while its version was not above another shard's. Two changes before that shard asked, as while it had no leader, passed it, and the shard then took the backup's shorter retention. The settings now say where they forked (`Fork`), from version 5 on.
 
+The first 2,001 fresh seeds of the test below had four failures:
+
+- In three, the files gave the heir's new name a shorter retention, which held from the renaming on. The test had not counted the files' word on a name that its feed had yet to hear. But in two of them a sender's header thus set off a cut of what the files kept under the old name, and such a renaming is now refused.
+- In one, a read went by a restored shard 0's settings in the moment before the merge. After any shard's history changes, reads now wait until all shards have the same version of the settings, for at most 5 s. Beside a shard without a leader they then go on by the restored settings, and may hide samples that are not deleted.
+
 ## Tests
 
 `TestOnlyAStatedWishShortensARetention` in `internal/store` plays edits, slips, restarts, commands, renamings and restores on real stores and real files. It judges the floors that a read would go by, and wants the log line and the notice for each fall. It writes no samples: that only hidden samples are deleted is the matter of `internal/store/shard`'s tests.

@@ -63,6 +63,34 @@ func TestChangesAfterARestoreTakeNoRetentionFromAShardThatHasYetToAsk(t *testing
 	})
 }
 
+func TestNoReadGoesByTheRetentionOfAShardThatHasJustBeenRestored(t *testing.T) {
+	for restored := range 2 {
+		bubble.Test(t, func(t *testing.T) {
+			c := startWatched(t)
+			early, fillEarly := c.Stores[0].BackUp(t)
+			require.NoError(t, c.retain(3*month))
+			bases, fillLate := c.Stores[0].BackUp(t)
+			bases[restored] = early[restored]
+			next := c.restorer(bases, func(shard int, dir string) error {
+				if shard == restored {
+					return fillEarly(shard, dir)
+				}
+				return fillLate(shard, dir)
+			})
+			c.feed.Close()
+			c.replaceAll(next)
+			c.restartFeed() // Its first polls find the shards as they were restored.
+			var demand feed.Demand
+			c.until("a read can be made", func() bool {
+				var err error
+				_, demand, err = c.feed.Cover(t.Context(), 0, 0, 0)
+				return err == nil
+			})
+			require.Less(t, demand.HiddenBefore, time.Now().Add(-2*month).UnixMilli(), "shard %d", restored)
+		})
+	}
+}
+
 // Before version 5, only the node that has made the change knows of it.
 func TestAShorteningIsLoggedAndShownThoughItsCallerLeaves(t *testing.T) {
 	for name, start := range map[string]func(*testing.T) *watched{"newest": startWatched, "oldest": startAtOldest} {

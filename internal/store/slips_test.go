@@ -311,6 +311,15 @@ func (o *operator) allow(s storedSeries, least time.Duration, by string) {
 	o.permits[s] = append(live, permit{least, by, time.Now().Add(3 * time.Second)})
 }
 
+// allowByFiles permits what the current files of all nodes state for a tenant.
+func (o *operator) allowByFiles(s storedSeries, name string) {
+	stated := o.nodes[0].states[name]
+	dissents := func(n *fileNode) bool { return n.file == nil || !n.follow || n.states[name] != stated }
+	if stated > 0 && len(o.nodes) > 1 && !slices.ContainsFunc(o.nodes, dissents) {
+		o.allow(s, stated, settings.ByFiles)
+	}
+}
+
 // These say whose retention a command sets.
 const (
 	ofCluster = iota
@@ -366,6 +375,11 @@ func (o *operator) command(kind int, keep time.Duration) {
 
 func (o *operator) rename() {
 	name := pick(o, heirsNames...)
+	for _, s := range storedSeriesKinds { // The files' word on the new name counts at once, unless they keep the old one longer.
+		if states := o.nodes[0].states; s.tenant == "" && states[name] >= states[o.nameOf(s)] {
+			o.allowByFiles(s, name)
+		}
+	}
 	if o.rng.IntN(2) == 0 {
 		o.change(admin.SettingsChange{Tenant: name})
 		return
@@ -442,12 +456,7 @@ func (o *operator) watchFor(d time.Duration) {
 // watch judges what a read would see now, and reports whether one could be made.
 func (o *operator) watch() bool {
 	for _, s := range storedSeriesKinds {
-		name := o.nameOf(s)
-		stated := o.nodes[0].states[name]
-		dissents := func(n *fileNode) bool { return n.file == nil || !n.follow || n.states[name] != stated }
-		if stated > 0 && len(o.nodes) > 1 && !slices.ContainsFunc(o.nodes, dissents) {
-			o.allow(s, stated, settings.ByFiles)
-		}
+		o.allowByFiles(s, o.nameOf(s))
 	}
 	instant, cancel := context.WithCancel(o.t.Context())
 	cancel()

@@ -265,10 +265,11 @@ func TestASurveyFindsTheOverridesThatARenamingWouldDetach(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
 		w := newWorld(t, "p", "q")
 		for entries, detached := range map[string]string{
-			"anonymous: {drop_labels: [id]}":                                  "q",
-			"anonymous: {drop_labels: [id]}, a: {max_total_query_length: 1d}": "q",
-			"anonymous: {drop_labels: [id]}, a: {drop_labels: [id, pod]}":     "",
-			"anonymous: {}, b: {drop_labels: [id]}":                           "",
+			"anonymous: {drop_labels: [id]}":                                                                  "q",
+			"anonymous: {drop_labels: [id]}, a: {max_total_query_length: 1d}":                                 "q",
+			"anonymous: {drop_labels: [id]}, a: {drop_labels: [id, pod]}":                                     "",
+			"anonymous: {compactor_blocks_retention_period: 1y}, a: {compactor_blocks_retention_period: 90d}": "q",
+			"anonymous: {}, b: {drop_labels: [id]}":                                                           "",
 		} {
 			require.NoError(t, os.WriteFile(w.files["q"].config.Path, []byte("overrides: {"+entries+"}"), 0o600))
 			require.Equal(t, detached, w.files["p"].Survey(t.Context(), w.seenBy("p"), "a").Detached, entries)

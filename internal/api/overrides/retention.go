@@ -41,7 +41,7 @@ type renaming struct{ From, To string }
 type statement struct {
 	Retentions map[string]int64 // in milliseconds
 	IsCurrent  bool             // they are from the file, and not from a copy or the last good one
-	Detaches   bool             // the renaming would lose some overrides
+	Detaches   bool             // the renaming would lose some overrides, or some of their retention
 }
 
 func (o *Overrides) retentions() map[string]time.Duration {
@@ -70,6 +70,7 @@ func (f *File) statement(ctx context.Context, r renaming) statement {
 	for name, keep := range o.retentions() {
 		s.Retentions[name] = keep.Milliseconds()
 	}
+	s.Detaches = s.Retentions[r.To] < s.Retentions[r.From]
 	next := o.Of(r.To).keys()
 	for key := range o.Of(r.From).keys() {
 		_, stays := next[key]

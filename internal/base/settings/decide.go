@@ -32,7 +32,7 @@ type Files struct {
 	Agreed map[string]time.Duration
 	// AsOf is the version of the settings before the nodes were asked. A later one may come from a newer file, and voids Agreed.
 	AsOf uint64
-	// Detached names a node whose file has overrides for the heir that it lacks for the heir's next name.
+	// Detached names a node whose file has overrides for the heir that it lacks for the heir's next name, or a shorter retention for that.
 	Detached string
 }
 
@@ -50,7 +50,7 @@ func (s Settings) Decide(edited Settings, w Wish, now time.Time) (_ Settings, sh
 	heir, rules := edited.Heir(), edited.Rules()
 	if heir != s.Heir() && w.Files.Detached != "" {
 		return s, nil, fmt.Errorf("the cluster's series belong to %[1]q, and under the name %[2]q they would lose the overrides that %[3]s has for them, so nothing was changed: "+
-			"first give %[2]s the keys of %[1]s in every query node's file", s.Heir(), heir, w.Files.Detached)
+			"first give %[2]s the keys of %[1]s, with no shorter retention, in every query node's file", s.Heir(), heir, w.Files.Detached)
 	}
 	if w.Files.AsOf != s.Version {
 		w.Files.Agreed = nil

@@ -56,7 +56,7 @@ func (w *Watcher) cover(ctx context.Context, mint, maxt, end int64, view func() 
 		demand := v.raise(plain, mint)
 		started := v.Seal > math.MinInt64 // otherwise it has no seal to report yet
 		missing, waited := v.uncovered(demand, now), now.Sub(began)
-		if started && !v.skewUnknown && len(missing) == 0 && (waited >= Lease || !w.awaitsSeal(v, now)) {
+		if started && !v.skewUnknown && !v.awaitsSettings && len(missing) == 0 && (waited >= Lease || !w.awaitsSeal(v, now)) {
 			return v, demand, nil
 		}
 		missing = slices.DeleteFunc(missing, func(shard int) bool {

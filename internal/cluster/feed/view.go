@@ -83,6 +83,8 @@ type View struct {
 	compared    bool          // with some store's
 	skewUnknown bool          // that clock has jumped since some store was heard
 	wall        time.Time     // its reading when the view was built
+
+	awaitsSettings bool // see settingsDoubt
 }
 
 // A Holder is a store that has a replica, or should have.
@@ -295,6 +297,7 @@ func (w *Watcher) build(now time.Time) *View {
 	v.Retention, v.LocalRetention = w.presentRetention(v), w.settings.Settings.LocalRetention.Milliseconds()
 	w.reviewSplits(v)
 	w.reviewRejoins(v, now)
+	w.reviewSettings(v, now)
 	w.pinView(v, now)
 	if slices.Sort(skews); len(skews) > 0 {
 		v.compared = true

@@ -78,9 +78,10 @@ type Watcher struct {
 	unstamped    time.Time // of a refusal that is not yet in turnedAway, if any
 	relayedClock clockCopy // another query node's copy of the shards' clock
 
-	settings  heardSettings
-	retention heardRetention
-	receipts  receipts
+	settings      heardSettings
+	retention     heardRetention
+	settingsDoubt settingsDoubt
+	receipts      receipts
 
 	summaryMemory summaryMemory
 
