@@ -47,6 +47,7 @@ const (
 	clientWrite              // if it leads
 	newTopology
 	recoverCommand
+	writeWaits // a query node asks who leads, and some peers answer no ping
 )
 
 // firstBase is the shard's first state, which every snapshot has, and the search's one backup.
@@ -194,7 +195,7 @@ func (r *runner) after(from *processState, s stimulus) transition {
 	if h.written.Load() != written || h.hasMachine != from.disk.machine || h.savedHalves()[0].index != saved[0].index || h.savedHalves()[1].index != saved[1].index {
 		to.disk = r.imageWith(h.disk, h.hasMachine, h.savedHalves())
 	}
-	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.family, h.skew, h.topology.Version, to.disk.key), h.topology
+	to.key, to.layout = r.fingerprint(h.core, h.held(), h.asking, h.snapshots, h.family, h.skew, h.mute, h.topology.Version, to.disk.key), h.topology
 	to.marks = h.savedMarks
 	if h.aside != nil {
 		to.aside = r.imageOf(h.aside, true)
@@ -333,6 +334,7 @@ type searchHost struct {
 	hasMachine    bool
 	savedMarks    []byte
 	skew          time.Duration
+	mute          set              // the stores that answer no ping
 	snapshots     [mostStores]base // what each peer would give, if that is not firstBase
 	jobs          []func()
 	sent          []*packet
@@ -376,6 +378,8 @@ func (h *searchHost) take(s stimulus, layouts []*topology.Topology) (err error) 
 		h.beat()
 	case s.kind == shortTimer:
 		h.timeOut(s.stores, silence)
+	case s.kind == writeWaits:
+		h.doubtLeaders(s.stores)
 	case s.kind == longTimer:
 		h.timeOut(s.stores, demoteAfter)
 		for _, g := range h.held() {
@@ -447,6 +451,21 @@ func (h *searchHost) timeOut(silent set, d time.Duration) {
 			}
 		}
 	}
+}
+
+// doubtLeaders does what CheckLeader would. Time stands still, so a doubt never grows old, and a mute leader stays so.
+func (h *searchHost) doubtLeaders(mute set) {
+	h.mute = mute
+	for _, g := range h.held() {
+		if p := g.followed(); p != nil && mute.has(storeNamed(p.name)) {
+			h.looksForLeaders = false
+			g.checkLeader(&waiter{ctx: context.Background(), done: func(error) {}})
+		}
+	}
+}
+
+func (h *searchHost) muteFor(peer string) time.Duration {
+	return time.Duration(oneIf(h.mute.has(storeNamed(peer)))) * mostPatience
 }
 
 func (h *searchHost) savedHalves() [2]halves {
@@ -534,7 +553,6 @@ func (h *searchHost) saveMarks(marks []byte) { h.savedMarks = marks }
 func (h *searchHost) hangUp(string)                    {}
 func (h *searchHost) ping(string)                      {}
 func (h *searchHost) after(time.Duration, func())      {}
-func (h *searchHost) muteFor(string) time.Duration     { return 0 }
 func (h *searchHost) broke(string) bool                { return false }
 func (h *searchHost) lossy(string) bool                { return false }
 func (h *searchHost) recoveryAsked(int) bool           { return false }

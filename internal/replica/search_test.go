@@ -57,6 +57,8 @@ type scenario struct {
 	movedTo string // where the shard has moved before the search begins
 	moveTo  string // the topology that all stores read as the search begins
 	brief   string // the bounds that apply without -search
+	// asked has a query node ask who leads after each split of the network (takeover.go). The larger side must then find a leader by itself.
+	asked bool
 
 	childOn    string // where the topology wants a shard that is to split off; see search_split_test.go
 	missing    set    // cut off just as the split is proposed
@@ -80,6 +82,8 @@ var searchScenarios = []scenario{
 	{name: "replace-a-silent-store", stores: 4, cutOff: 0b100, moveTo: "abd", brief: "1,0,0,heal"},
 	{name: "move-back", stores: 4, cutOff: 0b100, movedTo: "dbc", moveTo: "abc", brief: "1,0,1,join"},
 	{name: "move-two", stores: 5, moveTo: "dec", brief: "1,0,0,heal", unversioned: true},
+	{name: "takeover", stores: 3, asked: true, brief: "0,1,1,heal"},
+	{name: "takeover-amid-a-move", stores: 5, moveTo: "ade", asked: true, unversioned: true, brief: "0,1,1,join"},
 }
 
 func TestSearch(t *testing.T) {
@@ -455,7 +459,7 @@ func (e *explorer) fireAll(at *clusterState, s stimulus) {
 	for i := range e.stores {
 		cause := s
 		for peer := range e.stores {
-			if (s.kind == shortTimer || s.kind == longTimer) && !at.links(i, peer) {
+			if (s.kind == shortTimer || s.kind == longTimer || s.kind == writeWaits) && !at.links(i, peer) {
 				cause.stores |= 1 << peer
 			}
 		}
@@ -699,9 +703,29 @@ func (e *explorer) afterRestart(at clusterState, fault string) {
 func (e *explorer) dealSplits(at clusterState, after string) {
 	for side := set(0); side < 1<<e.stores; side += 2 { // a is among the rest
 		if next := at; side != at.side {
-			next.side = side
+			if next.side = side; e.scene.asked {
+				e.askWhoLeads(&next)
+			}
 			e.branch(next, after+side.String()+" are CUT OFF")
 		}
+	}
+}
+
+// askWhoLeads has a write wait. Two followers that have lost their leader must then elect another, with no help from any timer.
+func (e *explorer) askWhoLeads(at *clusterState) {
+	var orphans []int
+	for i, m := range at.stores[:e.stores] {
+		if voters := m.configuration.voters; m.leader != "" && len(voters) == 3 && slices.Contains(voters, storeName(i)) && !at.links(i, storeNamed(m.leader)) {
+			orphans = append(orphans, i)
+		}
+	}
+	e.fireAll(at, stimulus{kind: writeWaits})
+	if len(orphans) != 2 || at.stores[orphans[0]].configuration.index != at.stores[orphans[1]].configuration.index {
+		return
+	}
+	end := e.settle(*at)
+	if end.note(at.side.String() + " are CUT OFF, and a write waits"); !end.stores[orphans[0]].leads && !end.stores[orphans[1]].leads {
+		e.fail(&end, "the followers elect nobody")
 	}
 }
 

@@ -98,16 +98,19 @@ func (g *Group) missedElection() bool {
 	return s.GetTerm() == g.doubt.term+1 && s.GetVote() == raft.None && s.Lead == raft.None
 }
 
-// lookForLeaders replaces those that are gone, and looks again for as long as a caller waits. A doubt that
-// has led to nothing within the usual silence is left to the election's own timers.
+// doubtsFreshly is false for a doubt that has led to nothing within the usual silence. That is left to the election's own timers.
+func (g *Group) doubtsFreshly() bool {
+	return g.doubts() && g.core.host.uptime()-g.doubt.since < silence
+}
+
+// lookForLeaders replaces those that are gone, and looks again for as long as a caller waits.
 func (c *core) lookForLeaders() {
 	now := c.host.uptime()
-	isFresh := func(g *Group) bool { return g.doubts() && now-g.doubt.since < silence }
-	if c.looksForLeaders = slices.ContainsFunc(c.held(), func(g *Group) bool { return len(g.askers) > 0 && isFresh(g) }); !c.looksForLeaders {
+	if c.looksForLeaders = slices.ContainsFunc(c.held(), func(g *Group) bool { return len(g.askers) > 0 && g.doubtsFreshly() }); !c.looksForLeaders {
 		return
 	}
 	for _, g := range c.held() {
-		if !isFresh(g) || !g.leaderIsGone() {
+		if !g.doubtsFreshly() || !g.leaderIsGone() {
 			continue
 		}
 		g.forgetDoubtedLeader()
@@ -153,7 +156,7 @@ func (g *Group) forgetDoubtedLeader() {
 
 // stand asks for pre-votes. The other follower ignores that until it has given up on the leader too, so it is repeated.
 func (g *Group) stand() {
-	if g.core.ticks >= g.restsTill && slices.Contains(g.preferredLeaders, g.core.name) {
+	if g.core.ticks >= g.restsTill && g.log.configuration().votes(g.core.name) {
 		now := g.core.host.uptime()
 		g.doubt.standAt = now + (now-g.doubt.since)/4
 		_ = g.raft.Campaign()
@@ -161,7 +164,8 @@ func (g *Group) stand() {
 }
 
 // heedsPreVote reports whether Raft is to see a pre-vote. Two followers that give up at the same moment would grant each other's, and then
-// split the votes. So the better of them drops the other's, as the network might have, and repeats its own.
+// split the votes. So the one whose name comes first drops the other's, as the network might have, and repeats its own.
+// Their claims to lead would not do for that, since their topologies may differ, or want the shard on neither.
 func (g *Group) heedsPreVote(from *peer, m *raftpb.Message) bool {
 	if !g.doubts() || m.GetTerm() != g.raft.BasicStatus().GetTerm()+1 || !g.leaderIsGone() {
 		return true
@@ -173,7 +177,7 @@ func (g *Group) heedsPreVote(from *peer, m *raftpb.Message) bool {
 		return true
 	}
 	stands := g.raft.BasicStatus().RaftState == raft.StatePreCandidate
-	if !stands || own != other || slices.Index(g.preferredLeaders, from.name) < slices.Index(g.preferredLeaders, g.core.name) {
+	if !stands || own != other || from.name < g.core.name || !g.doubtsFreshly() {
 		g.doubt.standAt = g.core.host.uptime() + leastPatience // The other has its pre-vote, and needs time to use it.
 		return true
 	}

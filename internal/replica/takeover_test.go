@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func (w *world) keepAsking() {
 
 func (w *world) ledByOthersThan(old *store) bool {
 	for shard := range w.shards {
-		if !slices.ContainsFunc(w.stores, func(s *store) bool { return s != old && s.status(shard).Leader }) {
+		if !slices.ContainsFunc(w.stores, func(s *store) bool { return s != old && s.process != nil && s.status(shard).Leader }) {
 			return false
 		}
 	}
@@ -75,6 +76,45 @@ func TestALeaderThatAnswersNoPingIsReplacedInOneTerm(t *testing.T) {
 		w.until("others lead all three shards", 70*time.Millisecond, func() bool { return w.ledByOthersThan(a) })
 		require.Equal(t, term+1, b.process.group(0).log.term)
 		w.untilWritesSucceed()
+	}
+}
+
+// The followers cannot reach each other at first, so both are asking for pre-votes when their link returns.
+func TestFollowersElectALeaderWhateverTheirTopologiesWant(t *testing.T) {
+	t.Parallel()
+	for name, wants := range map[string]map[string]string{
+		"neither of them": {"a": "def", "b": "def", "c": "def"},
+		"each its own":    {"b": "dbf", "c": "dec"},
+		"each the other":  {"b": "dec", "c": "dbf"},
+	} {
+		for _, cutFor := range []time.Duration{0, 200 * time.Millisecond, 3 * time.Second} {
+			t.Run(fmt.Sprint(name, ", ", cutFor), func(t *testing.T) {
+				w := newWorld(t, 1, "d", "e", "f")
+				w.requireHealthy(2 * time.Second)
+				for _, s := range w.stores[3:] {
+					s.kill()
+				}
+				for _, s := range w.stores[:3] {
+					if to := strings.Split(wants[s.name], ""); len(to) > 0 {
+						w.shards = [][]string{to, to, to}
+						s.readTopology()
+					}
+				}
+				w.run(20 * time.Second)
+				leader, others := w.stores[0], w.stores[1:3]
+				require.True(t, leader.status(0).Leader)
+				leader.kill()
+				w.cutBetween(others[0], others[1])
+				w.keepAsking()
+				w.run(cutFor)
+				clear(w.cut)
+				limit := 2 * tick
+				if cutFor > silence {
+					limit = 2 * silence
+				}
+				w.until("others lead all three shards", limit, func() bool { return w.ledByOthersThan(leader) })
+			})
+		}
 	}
 }
 

@@ -56,6 +56,10 @@ var flaws = map[string]flaw{
 		{"replica/marks.go", "g.current = false", "_ = g"},
 	}},
 
+	"two followers drop each other's pre-votes": {"takeover-amid-a-move", "0,1,1,join", "elect nobody", []edit{
+		{"replica/takeover.go", "from.name < g.core.name", "slices.Index(g.preferredLeaders, from.name) < slices.Index(g.preferredLeaders, g.core.name)"},
+	}},
+
 	"a store drops its tombstone": {"move-back", "1,0,1,join", lostEntry, []edit{
 		{"replica/core.go", "	c.tombstones[g.shard] = g.log\n", ""},
 	}},
