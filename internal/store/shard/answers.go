@@ -33,7 +33,7 @@ func (r *Replica) Answer(ctx context.Context, call *shardpb.Call) (*shardpb.Answ
 	case *shardpb.Call_Handover:
 		answer.Index, err = r.takeOver(ctx, hashes, q.Handover.GetRecords())
 	case *shardpb.Call_Tell:
-		err = r.answerTell(ctx, call.From)
+		err = r.answerTell(ctx, call.From, q.Tell.GetUngraved())
 	case *shardpb.Call_Check:
 		err = r.answerCheck(ctx, call.From, answer)
 	default:

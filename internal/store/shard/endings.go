@@ -28,6 +28,8 @@ type endings struct {
 	// asked them, so a shard that has gone back cannot hide that by ending more series. All have heard of told.
 	telling, told uint64
 	heard         map[int]progress // the notes of other shards
+	// ungraved is the time of the latest deleted sample whose series has no grave, on this shard or on any that it has heard of, or 0. See graves.go.
+	ungraved int64
 }
 
 // A progress is what a shard leaves with its keepers.
@@ -124,10 +126,11 @@ func (c *catcher) tell(ctx context.Context) error {
 		}
 	}
 	c.own.telling = max(telling, endedAt)
+	question := &shardpb.Call_Tell{Tell: &shardpb.Tell{Ungraved: c.machine.fence.latestUngraved()}}
 	giveUp := time.Now().Add(retellFor)
 	tell := func(shard int) error {
 		for {
-			_, err := c.call(ctx, shard, &shardpb.Call{Question: &shardpb.Call_Tell{}})
+			_, err := c.call(ctx, shard, &shardpb.Call{Question: question})
 			if err == nil || c.ID != settings.DecidingShard || time.Now().After(giveUp) || !c.group.Status().Leader || !sleep.For(ctx, retellPause) {
 				return err
 			}
@@ -146,13 +149,13 @@ func (c *catcher) tell(ctx context.Context) error {
 	return c.step(ctx, &shardpb.Step{Told: endedAt})
 }
 
-func (r *Replica) answerTell(ctx context.Context, from *shardpb.Progress) error {
+func (r *Replica) answerTell(ctx context.Context, from *shardpb.Progress, ungraved int64) error {
 	if r.ID == settings.DecidingShard {
 		if err := r.checkDecides(); err != nil { // It is gathering notes, and would put an older one over this.
 			return err
 		}
 	}
-	if err := r.note(ctx, &shardpb.Step{Heard: from}); err != nil || from.GetShard() == settings.DecidingShard {
+	if err := r.note(ctx, &shardpb.Step{Heard: from, Ungraved: ungraved}); err != nil || from.GetShard() == settings.DecidingShard {
 		return err
 	}
 	return r.awaitTold(ctx)

@@ -174,7 +174,7 @@ type fencePart struct{ outlivesBackups }
 func (p fencePart) reset(m *Machine) { _ = p.load(m, &shardpb.State{}) } // which cannot fail
 
 func (fencePart) save(m *Machine, s *shardpb.State) {
-	if f := &m.fence; f.epoch > 0 || f.bytes() > 0 || len(f.heard) > 0 || f.hasRowsIn != 0 || f.writtenAt != 0 || f.endedAt != 0 {
+	if f := &m.fence; f.epoch > 0 || f.bytes() > 0 || len(f.heard) > 0 || f.hasRowsIn != 0 || f.writtenAt != 0 || f.endedAt != 0 || f.ungraved != 0 {
 		s.Fence = &shardpb.Fence{Epoch: f.epoch, Rows: protoOf(f.rows), Graves: gravesProto(f.graves), Standing: f.standing.proto(), Stretch: f.stretch}
 	}
 }

@@ -16,6 +16,9 @@ import (
 
 // Only the shard that deleted a series has its tombstone. So while a late copy of its samples could still be stored,
 // that shard must remain its home. A grave keeps the place: it counts as kin.
+//
+// A grave ends by its own shard's seal, and another's may trail that by any time. So the end of a grave is an ending (endings.go), of which
+// every shard hears before the series can begin elsewhere. One that has yet to seal that time takes the broadest of tombstones.
 
 // A grave has the hashes of the series of one key that one entry deleted. It is never modified.
 type grave struct {
@@ -23,7 +26,7 @@ type grave struct {
 	hashes []topology.Hash // ascending
 }
 
-// sealLagMillis is far more than one shard's seal trails another's. All seals wait while any shard turns writes away.
+// sealLagMillis is far more than one shard's seal trails another's, unless that has missed a change of the late window.
 const sealLagMillis = int64(time.Hour / time.Millisecond)
 
 func (f *fence) hasGrave(key placement.ID, hash topology.Hash) bool {
@@ -73,8 +76,50 @@ func (f *fence) gravesWith(keeps func(key placement.ID, until int64, hash topolo
 func (m *Machine) endGraves() {
 	if f, seal := &m.fence, m.seal.Through; f.firstGraveEnds <= seal {
 		m.noteEnding()
-		f.setGraves(f.gravesWith(func(_ placement.ID, until int64, _ topology.Hash) bool { return until > seal }))
+		var last int64
+		kept := f.gravesWith(func(_ placement.ID, until int64, _ topology.Hash) bool {
+			if until <= seal {
+				last = max(last, until-sealLagMillis)
+			}
+			return until > seal
+		})
+		m.noteUngraved(last)
+		f.setGraves(kept)
 	}
+}
+
+// noteUngraved is told the last time of some deleted series, before they come to have no grave. The cluster may get rows only later.
+func (m *Machine) noteUngraved(last int64) {
+	if f := &m.fence; last > f.ungraved && m.Version() >= version.V5 {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.ungraved, f.endedAt = last, m.applied+1
+	}
+}
+
+// hearOfUngraved is noteUngraved for another shard's series.
+func (a *entryWriter) hearOfUngraved(last int64, passOn bool) {
+	f := &a.fence
+	if last <= f.ungraved {
+		return
+	}
+	if last > a.seal.Through {
+		view := a.db.View()
+		defer view.Close()
+		a.tombstones.put(ofAll, 0, tombstone{last, view.Generation().Next})
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.ungraved = last; passOn {
+		f.endedAt = a.index
+	}
+}
+
+// latestUngraved is for any goroutine.
+func (f *fence) latestUngraved() int64 {
+	f.mu.RLock()
+	defer f.mu.RUnlock()
+	return f.ungraved
 }
 
 // dropGraves takes some hashes out of the graves.
@@ -104,9 +149,11 @@ func (a *entryWriter) digGraves(ids *index.Set) {
 	defer view.Close()
 	dug, until := map[placement.ID][]topology.Hash{}, int64(math.MinInt64)
 	var key []byte
+	var ungraved int64
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		_, last, _ := view.Span(id)
 		if last+sealLagMillis <= a.seal.Through {
+			ungraved = max(ungraved, last)
 			continue
 		}
 		key = view.AppendKey(key[:0], id)
@@ -114,6 +161,7 @@ func (a *entryWriter) digGraves(ids *index.Set) {
 			dug[p.Key.ID()], until = append(dug[p.Key.ID()], p.Hash), max(until, last+sealLagMillis)
 		}
 	}
+	a.noteUngraved(ungraved)
 	for key, hashes := range dug {
 		slices.Sort(hashes)
 		dug[key] = slices.Clone(slices.Compact(hashes))

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/placement"
+	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/topology"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
@@ -67,7 +68,7 @@ func (s *standing) stageIn(recovery uint64) Stage {
 func (a *entryWriter) stage() Stage { return a.fence.stageIn(a.inRecovery) }
 
 func (s *standing) proto() *shardpb.Standing {
-	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt, EndedAt: s.endedAt, Telling: s.telling, Told: s.told}
+	p := &shardpb.Standing{HasRowsIn: s.hasRowsIn, CheckedIn: s.checkedIn, WrittenAt: s.writtenAt, EndedAt: s.endedAt, Telling: s.telling, Told: s.told, Ungraved: s.ungraved}
 	for _, shard := range slices.Sorted(maps.Keys(s.heard)) {
 		p.Heard = append(p.Heard, s.heard[shard].proto(shard))
 	}
@@ -75,7 +76,7 @@ func (s *standing) proto() *shardpb.Standing {
 }
 
 func standingOf(p *shardpb.Standing) standing {
-	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), endings{p.GetEndedAt(), p.GetTelling(), p.GetTold(), map[int]progress{}}}
+	s := standing{p.GetHasRowsIn(), p.GetCheckedIn(), p.GetWrittenAt(), endings{p.GetEndedAt(), p.GetTelling(), p.GetTold(), map[int]progress{}, p.GetUngraved()}}
 	for _, heard := range p.GetHeard() {
 		s.heard[int(heard.Shard)] = progressOf(heard)
 	}
@@ -96,6 +97,7 @@ func (a *entryWriter) takeStep(body []byte) error {
 		a.awaitFlush()
 		a.upper.Store(nil)
 	}
+	a.hearOfUngraved(step.Ungraved, step.Heard.GetShard() != settings.DecidingShard)
 	if !a.fence.takeStep(&step, rows, a.inRecovery, a.index) {
 		return nil
 	}

@@ -400,6 +400,7 @@ func (x *Handover) GetRecords() []byte {
 // Tell has the shard note the caller's progress.
 type Tell struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ungraved      int64                  `protobuf:"varint,230,opt,name=ungraved,proto3" json:"ungraved,omitempty"` // as in the caller's Standing
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -432,6 +433,13 @@ func (x *Tell) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Tell.ProtoReflect.Descriptor instead.
 func (*Tell) Descriptor() ([]byte, []int) {
 	return file_internal_store_shard_shardpb_catchup_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Tell) GetUngraved() int64 {
+	if x != nil {
+		return x.Ungraved
+	}
+	return 0
 }
 
 // Check asks what it has noted. The deciding shard is also told the rows and the epoch.
@@ -581,10 +589,11 @@ func (x *Answer) GetHeard() *Progress {
 
 // A Step is the body of a log entry. Its fields take effect in this order.
 type Step struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Epoch uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Heard *Progress              `protobuf:"bytes,2,opt,name=heard,proto3" json:"heard,omitempty"`
-	Doubt bool                   `protobuf:"varint,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Epoch    uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Heard    *Progress              `protobuf:"bytes,2,opt,name=heard,proto3" json:"heard,omitempty"`
+	Doubt    bool                   `protobuf:"varint,3,opt,name=doubt,proto3" json:"doubt,omitempty"`
+	Ungraved int64                  `protobuf:"varint,230,opt,name=ungraved,proto3" json:"ungraved,omitempty"` // that has come with heard
 	// The rest does nothing in any other history than this.
 	Recovery      uint64             `protobuf:"varint,4,opt,name=recovery,proto3" json:"recovery,omitempty"`
 	Rows          []*placementpb.Row `protobuf:"bytes,5,rep,name=rows,proto3" json:"rows,omitempty"`                       // the table's
@@ -647,6 +656,13 @@ func (x *Step) GetDoubt() bool {
 		return x.Doubt
 	}
 	return false
+}
+
+func (x *Step) GetUngraved() int64 {
+	if x != nil {
+		return x.Ungraved
+	}
+	return 0
 }
 
 func (x *Step) GetRecovery() uint64 {
@@ -786,8 +802,9 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"\aCompare\x12(\n" +
 	"\x04keys\x18\x01 \x03(\v2\x14.fanout.write.SoughtR\x04keys\"$\n" +
 	"\bHandover\x12\x18\n" +
-	"\arecords\x18\x01 \x01(\fR\arecords\"\x06\n" +
-	"\x04Tell\"\a\n" +
+	"\arecords\x18\x01 \x01(\fR\arecords\"#\n" +
+	"\x04Tell\x12\x1b\n" +
+	"\bungraved\x18\xe6\x01 \x01(\x03R\bungraved\"\a\n" +
 	"\x05Check\"\xb8\x02\n" +
 	"\x06Answer\x12+\n" +
 	"\x06births\x18\x01 \x03(\v2\x13.fanout.shard.BirthR\x06births\x12\x14\n" +
@@ -799,11 +816,12 @@ const file_internal_store_shard_shardpb_catchup_proto_rawDesc = "" +
 	"more_after\x18\x06 \x01(\v2\x14.fanout.placement.IDR\tmoreAfter\x12\x18\n" +
 	"\apresent\x18\a \x03(\bR\apresent\x12\x14\n" +
 	"\x05index\x18\b \x01(\x04R\x05index\x12,\n" +
-	"\x05heard\x18\t \x01(\v2\x16.fanout.shard.ProgressR\x05heard\"\xce\x02\n" +
+	"\x05heard\x18\t \x01(\v2\x16.fanout.shard.ProgressR\x05heard\"\xeb\x02\n" +
 	"\x04Step\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12,\n" +
 	"\x05heard\x18\x02 \x01(\v2\x16.fanout.shard.ProgressR\x05heard\x12\x14\n" +
-	"\x05doubt\x18\x03 \x01(\bR\x05doubt\x12\x1a\n" +
+	"\x05doubt\x18\x03 \x01(\bR\x05doubt\x12\x1b\n" +
+	"\bungraved\x18\xe6\x01 \x01(\x03R\bungraved\x12\x1a\n" +
 	"\brecovery\x18\x04 \x01(\x04R\brecovery\x12)\n" +
 	"\x04rows\x18\x05 \x03(\v2\x15.fanout.placement.RowR\x04rows\x12\x19\n" +
 	"\bhas_rows\x18\x06 \x01(\bR\ahasRows\x12)\n" +

@@ -651,6 +651,7 @@ type Standing struct {
 	EndedAt       uint64                 `protobuf:"varint,6,opt,name=ended_at,json=endedAt,proto3" json:"ended_at,omitempty"`
 	Telling       uint64                 `protobuf:"varint,7,opt,name=telling,proto3" json:"telling,omitempty"`
 	Told          uint64                 `protobuf:"varint,8,opt,name=told,proto3" json:"told,omitempty"`
+	Ungraved      int64                  `protobuf:"varint,230,opt,name=ungraved,proto3" json:"ungraved,omitempty"` // from cluster version 5; see endings.ungraved
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -730,6 +731,13 @@ func (x *Standing) GetTelling() uint64 {
 func (x *Standing) GetTold() uint64 {
 	if x != nil {
 		return x.Told
+	}
+	return 0
+}
+
+func (x *Standing) GetUngraved() int64 {
+	if x != nil {
+		return x.Ungraved
 	}
 	return 0
 }
@@ -2014,7 +2022,7 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05Grave\x12&\n" +
 	"\x03key\x18\x01 \x01(\v2\x14.fanout.placement.IDR\x03key\x12\x14\n" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12\x16\n" +
-	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xdf\x01\n" +
+	"\x06hashes\x18\x03 \x03(\x06R\x06hashes\"\xfc\x01\n" +
 	"\bStanding\x12\x1e\n" +
 	"\vhas_rows_in\x18\x01 \x01(\x04R\thasRowsIn\x12\x1d\n" +
 	"\n" +
@@ -2024,7 +2032,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05heard\x18\x04 \x03(\v2\x16.fanout.shard.ProgressR\x05heard\x12\x19\n" +
 	"\bended_at\x18\x06 \x01(\x04R\aendedAt\x12\x18\n" +
 	"\atelling\x18\a \x01(\x04R\atelling\x12\x12\n" +
-	"\x04told\x18\b \x01(\x04R\x04told\"V\n" +
+	"\x04told\x18\b \x01(\x04R\x04told\x12\x1b\n" +
+	"\bungraved\x18\xe6\x01 \x01(\x03R\bungraved\"V\n" +
 	"\bProgress\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x1a\n" +
 	"\brecovery\x18\x02 \x01(\x04R\brecovery\x12\x18\n" +
