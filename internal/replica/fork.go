@@ -72,7 +72,9 @@ func (s survey) quorumWithout(names []string) []string {
 			candidates = append(candidates, voters)
 		}
 	}
-	add(s.oldestInForce(), with(s.newest.holders, s.newest.outgoing))
+	if !s.isBygone() {
+		add(s.oldestInForce(), with(s.newest.holders, s.newest.outgoing))
+	}
 	candidates = append(candidates, s.wanted)
 	for _, r := range s.proposedOn(names) {
 		add(r, r.voters)
@@ -84,6 +86,24 @@ func (s survey) quorumWithout(names []string) []string {
 		}
 	}
 	return nil
+}
+
+// isBygone reports whether only tombstones know of the newest configuration, and the shard has left that too. A tombstone
+// never hears that the shard has gone on. So it has, if two stores of that configuration have no replica, or have since been removed.
+func (s survey) isBygone() bool {
+	hasIt := func(p *peer) bool {
+		r := p.reports[s.shard]
+		return r != nil && !r.gone && !r.configuration.before(s.newest)
+	}
+	if s.log.exists() || s.newest.index == 0 || slices.ContainsFunc(s.peers, hasIt) {
+		return false
+	}
+	stores := with(s.newest.holders, s.newest.outgoing)
+	left := slices.DeleteFunc(slices.Clone(stores), func(name string) bool {
+		r := s.recentWord(name)
+		return r != nil && r.gone || !s.lists(name) && s.topology.Version > s.newest.version
+	})
+	return len(left) <= len(stores)-2 && len(slices.DeleteFunc(left, func(name string) bool { return slices.Contains(s.wanted, name) })) < 2
 }
 
 // oldestInForce returns the joint configuration that the newest has ended, if this replica's log shows one, or else the newest.

@@ -109,6 +109,8 @@ func (p *peer) sortReport(shard int, l *log, heardOf configuration) {
 	case own.identity == other.identity && own.identity != 0:
 		// Old disks can go on beside the shard's own stores. That shows if one has committed past the other's configuration, without it.
 		apart = own.index < other.index && other.index <= l.commit || other.index < own.index && own.index <= r.commit
+	case r.gone && own.identity == 0 && own.fork.term != 0 && !own.holds(p.name): // The same backup may have been restored before, with the same fork.
+		r.configuration, r.term = configuration{}, 0
 	case own.sameHistory(other):
 	case r.last.index == 0 && !other.descendsFrom(own): // the peer is an empty disk, whatever it remembers
 		r.configuration, r.knownCommit, r.term = configuration{}, position{}, 0

@@ -176,7 +176,7 @@ func (s survey) whyNoFork(m muster) error {
 		return fmt.Errorf("the topology lists other stores on %s: give all the same topology, and ask again", someOf(m.differing, "and"))
 	case !s.log.exists() && m.rivalled:
 		return errors.New("the shard has two histories, and this store has neither: run the command on a store that has the one that you want")
-	case s.newest.index > 0 && !s.newest.has(s.self):
+	case s.newest.index > 0 && !s.newest.has(s.self) && !s.isBygone():
 		return fmt.Errorf("the shard has yet to move to this store: run the command on one of %s", strings.Join(s.newest.holders, ", "))
 	}
 	return nil
@@ -271,8 +271,8 @@ func (g *Group) fork(partner string) bool {
 	if !l.exists() && !fromMachine || g.working || g.activity != idle {
 		return false
 	}
-	if r.index == 0 {
-		r.holders = g.wanted
+	if r.index == 0 || g.survey().isBygone() {
+		r.holders, r.incoming = g.wanted, ""
 	}
 	r = r.withVoter(g.core.name).withVoter(partner)
 	r.voters, r.outgoing, r.births = []string{g.core.name, partner}, "", g.survey().keptBirths()
