@@ -238,7 +238,7 @@ func (p *process) audit() {
 	for _, g := range p.held() {
 		w.noteBearers(g.log)
 		s := g.Status()
-		if !s.Serving || w.manyHistories {
+		if !s.Serving || w.manyHistories || w.reaches != nil { // Until it is told, a ghost serves what it had.
 			continue
 		}
 		has := g.machine.(*simMachine).index
@@ -329,7 +329,7 @@ func (w *world) read(shard int) {
 }
 
 func (w *world) eachReplica(shard int, f func(*process, *Group)) {
-	for _, s := range w.stores {
+	for _, s := range slices.Concat(w.stores, w.ghosts) {
 		if p := s.process; p != nil {
 			p.do(func() {
 				if g := p.group(shard); g != nil {

@@ -80,10 +80,9 @@ type core struct {
 	unplaced bool  // a shard that it wants here could not be opened
 	cramped  bool  // see roomToSplit
 
-	marks               replicapb.Marks
-	changesAfterParting map[string]uint64    // by peer; see resumeAfterParting
-	lastMarks           []*replicapb.LogMark // of each shard that has had one on this machine, in order; see shortfall.go
-	writtenAtSerial     int64                // see advanceSerial
+	marks           replicapb.Marks
+	lastMarks       []*replicapb.LogMark // of each shard that has had one on this machine, in order; see shortfall.go
+	writtenAtSerial int64                // see advanceSerial
 
 	file    *wal.Log
 	archive archive
@@ -154,7 +153,7 @@ func (c *core) newIncarnation() {
 		c.roll = newRollCall(c.topology, c.name)
 	}
 	for _, p := range c.peers {
-		p.reports, p.foreign, p.outbox, p.owed = nil, nil, nil, true
+		p.reports, p.foreign, p.outbox, p.owed, p.isNew = nil, nil, nil, true, false
 	}
 }
 

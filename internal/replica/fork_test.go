@@ -631,7 +631,7 @@ func TestARecoveryPrevailsOverAnEarlierOneThatItDoesNotKnowOf(t *testing.T) {
 		w, a, b, c := busyWorld(t, seed)
 		c.kill()
 		w.listAllBut("c")
-		b.restartWith(b.disk)
+		b.reboot()
 		w.run(3 * time.Second)
 		a.recoverAll()
 		a.requireRecovered()

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -117,6 +118,9 @@ func (s survey) poll() poll {
 			p.lost++
 		}
 	}
+	if name, _ := s.mistakable(); name != "" {
+		p.silent = with(p.silent, name)
+	}
 	if s.founds() {
 		voters := p.silent
 		for _, name := range s.witnesses() {
@@ -205,6 +209,10 @@ func (g *Group) join() {
 		g.enter()
 		return
 	}
+	if g.phase == polling && len(p.silent) == 0 && g.survey().mayStraddleNamesake() {
+		g.core.newIncarnationInRun()
+		return
+	}
 	if len(p.silent) == 0 && !p.showsLoss(g.leastCommit()) && (g.phase == polling || p.best.before(g.rejoinAt)) {
 		if g.phase == polling && !p.anyJoined && p.best.term > foundingTerm {
 			// Were two disks old copies, the next term could be one that the shard has had already, and
@@ -273,5 +281,9 @@ func (g *Group) noSoundCopy() bool {
 }
 
 func (s survey) whyNotPolled() string {
-	return awaitingLogs + someOf(s.poll().silent, "and")
+	why := awaitingLogs + someOf(s.poll().silent, "and")
+	if name, teller := s.mistakable(); name != "" {
+		why += fmt.Sprintf(": %s knows another process under the name %s; stop any old machine of that name, or mend the link between those two", teller, name)
+	}
+	return why
 }

@@ -103,6 +103,7 @@ func (c *core) hearWitness(from string, v *envelope) {
 	}
 	if exchanged {
 		m.Changes++
+		c.tellOfMeeting(from)
 	}
 	var told uint64 // by these marks, if the peer has had them before
 	if w.GetId() != m.Id {
@@ -111,11 +112,12 @@ func (c *core) hearWitness(from string, v *envelope) {
 	if w.GetChanges() > max(told, c.ownExchanges(m, w)) {
 		c.yieldToNamesake(from, m.Answered, v.reports)
 	}
-	outdated := w.GetId() != m.Id || w.GetChanges() > max(m.OwnChanges, c.changesAfterParting[from])
+	outdated := w.GetId() != m.Id || w.GetChanges() > max(m.OwnChanges, m.ChangesAfterParting)
 	if w.GetId() != m.Id {
-		m.OwnChanges = told
-		delete(c.changesAfterParting, from)
+		m.OwnChanges, m.ChangesAfterParting = told, 0
 	}
+	p := c.peer(from)
+	p.marksID, p.isNew = w.GetId(), p.isNew || w.GetId() != m.Id || answers && !m.Answered
 	m.Id, m.Run, m.OwnChanges = w.GetId(), w.GetRun(), max(m.OwnChanges, w.GetChanges())
 	m.Answered = m.Answered || answers
 	for _, g := range c.held() {
@@ -128,8 +130,8 @@ func (c *core) hearWitness(from string, v *envelope) {
 
 // maySpare reports whether a replica that is polling may join without the one store that has not answered.
 //
-// Its own log must be current, and so must those of all other voters, so that p.best is past every acknowledged
-// write. No configuration may have followed the last in its log. So any process that has run under this store's name since has polled those voters.
+// Its own log must be current, and so must those of all other voters, so that p.best is past every acknowledged write. One of those must
+// vote both in the last configuration of this log and in any that has followed. So it has met any process that has run under this store's name since.
 // The polls that guard against forks spare nobody.
 func (g *Group) maySpare(p poll) bool {
 	if len(p.silent) != 1 || p.silent[0] == g.voucher || !g.isCurrent() || p.best.before(g.knownCommit) {
@@ -137,13 +139,19 @@ func (g *Group) maySpare(p poll) bool {
 	}
 	l, s, silent := g.log, g.survey(), p.silent[0]
 	last := l.configurationAt(l.last().index)
-	if last.before(s.newest) || s.mayLackFork() || l.endsAtFork() || s.mayHaveBeenLeftOut() {
+	if last.fork.term < s.newest.fork.term || s.mayLackFork() || l.endsAtFork() || s.mayHaveBeenLeftOut() {
 		return false
 	}
-	others := without(without(last.voters, g.core.name), silent)
-	cannotVouch := func(name string) bool {
-		r := g.reportOf(name)
-		return r == nil || !r.current || last.before(r.proposed)
+	othersIn := func(r configuration) []string { return without(without(r.voters, g.core.name), silent) }
+	witnesses := othersIn(last)
+	if last.before(s.newest) {
+		last = s.newest
 	}
-	return len(others) > 0 && !slices.ContainsFunc(others, cannotVouch) && s.lastWord(silent) == nil && g.core.unheardFor(silent) >= silence
+	for _, r := range append(s.proposedOn(othersIn(last)), last) {
+		witnesses = slices.DeleteFunc(witnesses, func(name string) bool { return !r.votes(name) })
+		if r.fork != last.fork || slices.ContainsFunc(othersIn(r), func(name string) bool { return s.of(name) == nil || !s.of(name).current }) {
+			return false
+		}
+	}
+	return len(witnesses) > 0 && s.lastWord(silent) == nil && g.core.unheardFor(silent) >= silence
 }

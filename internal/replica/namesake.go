@@ -14,6 +14,7 @@ import (
 //   - The machine that went on after the snapshot has the same marks, so those have a serial, which rises as the log is written.
 //
 // Both processes may also run at once. Their peers then listen to one of them, or else each envelope would count as another exchange.
+// And a peer can tell only if it has met both, which acquaintance.go sees to.
 
 // formerMarks are those that a peer had before an exchange, with its last incarnation and its count of this store's exchanges under them.
 type formerMarks struct{ id, incarnation, ownChanges uint64 }
@@ -23,6 +24,14 @@ const mostFormerMarks = 8
 
 func (p *peer) formerIndex(id uint64) int {
 	return slices.IndexFunc(p.former, func(f formerMarks) bool { return f.id == id })
+}
+
+// predecessor returns the incarnation that the peer last had under other marks, or 0 if this process has not seen that.
+func (p *peer) predecessor() uint64 {
+	if len(p.former) == 0 {
+		return 0
+	}
+	return p.former[len(p.former)-1].incarnation
 }
 
 // replaceMarks notes that a peer has other marks than m, and returns the count that it last sent under those, or 0.
@@ -47,11 +56,30 @@ func (c *core) isSuperseded(from string, v *envelope) bool {
 	return i >= 0 && p.former[i].incarnation == v.incarnation && (c.inTouch(from) || c.host.uptime()-max(p.inTouchAt, p.replacedAt) < silence)
 }
 
+// digestOf changes whenever a store has other marks, or has counted another exchange of the receiver's.
+func digestOf(w *replicapb.Witness) uint64 { return w.GetId() + 3*w.GetRun() + w.GetChanges()<<32 }
+
+// onlyKnocks reports whether an envelope is from a process with other marks that has not heard this store since the last exchange.
+// Nobody may be dialling it, as when a replaced machine starts. It gets no report, and so can make no promise that its namesake need hear of.
+func (c *core) onlyKnocks(from string, v *envelope) bool {
+	m, w := c.peerMark(from), v.witness
+	switch {
+	case w.GetId() == m.Id && w.GetRun() == m.Run:
+		return !m.Answered && v.reports == nil && len(v.messages) > 0 // yieldToNamesake would need the reports, which were lost
+	case m.Id == 0 && !slices.ContainsFunc(c.held(), func(g *Group) bool { return !g.log.knownConfiguration().isFounding() }):
+		return false // A new store has no shard that a namesake could stop.
+	case w == nil || w.Heard == nil:
+		return v.echo != c.incarnation
+	}
+	return w.GetHeard() != digestOf(c.witnessFor(from))
+}
+
 // advanceSerial is called at each tick.
 func (c *core) advanceSerial() {
 	if written := c.written.Load(); written != c.writtenAtSerial {
 		c.writtenAtSerial = written
 		c.marks.Serial++
+		c.markAbsences()
 		c.saveMarks()
 	}
 }
@@ -78,7 +106,7 @@ func (c *core) ownExchanges(m *replicapb.PeerMark, w *replicapb.Witness) uint64 
 	if w.GetId() != m.Id && w.GetId() != w.GetRun() {
 		return 1
 	}
-	return max(1, m.OwnChanges, c.changesAfterParting[m.Name])
+	return max(1, m.OwnChanges, m.ChangesAfterParting)
 }
 
 // yieldToNamesake acts on a peer's word that it has met another process under this store's name. This one starts over, as if its disk were an old copy.

@@ -43,9 +43,9 @@ func (c *core) part() []byte {
 }
 
 func (c *core) resumeAfterParting() {
-	c.marks.Parting, c.marks.Run, c.changesAfterParting = false, c.incarnation, map[string]uint64{}
+	c.marks.Parting, c.marks.Run = false, c.incarnation
 	for _, m := range c.marks.Peers {
-		c.changesAfterParting[m.Name] = m.OwnChanges + 1
+		m.ChangesAfterParting = m.OwnChanges + 1
 	}
 	c.saveMarks()
 }

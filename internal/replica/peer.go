@@ -185,6 +185,8 @@ type peer struct {
 	clock       peerClock
 	former      []formerMarks // the oldest first
 	replacedAt  time.Duration // when its marks last were
+	heard       uint64        // the digest of its last witness
+	acquaintance
 
 	reports     map[int]*report // by shard, all written during this core's incarnation
 	foreign     map[int]*report // those that are kept out of reports; see sortReport
@@ -214,7 +216,7 @@ func findPeer(peers []*peer, name string) (int, bool) {
 func (c *core) peer(name string) *peer {
 	i, ok := findPeer(c.peers, name)
 	if !ok {
-		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), spokeAt: c.ticks, owed: true})
+		c.peers = slices.Insert(c.peers, i, &peer{name: name, id: idOf(name), spokeAt: c.ticks, owed: true, acquaintance: c.recall(name)})
 	}
 	return c.peers[i]
 }
@@ -302,8 +304,12 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	if c.isSuperseded(from, v) {
 		return nil
 	}
-	c.hearWitness(from, v)
 	p := c.peer(from)
+	if p.heard = digestOf(v.witness); c.onlyKnocks(from, v) {
+		p.owed = true
+		return nil
+	}
+	c.hearWitness(from, v)
 	if !empty {
 		p.spokeAt = c.ticks
 	}
@@ -336,11 +342,15 @@ func (c *core) receive(from string, v *envelope) (err error) {
 	// A store that is back has its vote again within a round trip. Two that have nothing to say must not answer each other for ever.
 	p.owed = p.owed || !c.hears(p) && !empty
 	if p.heardAt, p.hearsUs = now, v.hears; v.hears {
-		p.inTouchAt = now
+		p.inTouchAt, p.absentBefore = now, 0
 	}
 	if v.reports != nil {
+		if p.reports == nil && slices.ContainsFunc(c.held(), func(g *Group) bool { return g.heardOf.has(c.name) && !g.heardOf.votes(c.name) }) {
+			c.tellOfMeeting(from) // see mayVote
+		}
 		p.reports, p.foreign, p.recorded = v.reports, nil, v.witness.GetTopology()
 		p.cramped, p.seconds = v.witness.GetCramped(), v.witness.GetSeconds()
+		c.hearAcquaintances(p, v.witness)
 		for shard, l := range c.tombstones {
 			p.sortReport(shard, l, configuration{})
 		}
@@ -395,8 +405,8 @@ func (c *core) send() {
 		}
 		if p.owed || len(v.reports)+len(v.messages) > 0 {
 			v.witness = c.witnessFor(p.name)
-			if v.reports != nil {
-				v.witness.Seconds = c.seconded()
+			if v.witness.Heard = &p.heard; v.reports != nil {
+				v.witness.Seconds, v.witness.Acquaintances, v.witness.Predecessor = c.seconded(), c.acquaintancesFor(p, v.reports), p.predecessor()
 			}
 			c.host.send(p.name, v.encode())
 		}

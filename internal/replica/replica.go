@@ -20,6 +20,7 @@
 //	join.go, repair.go    its phases: whom it must hear, and what it must copy, before it runs Raft
 //	marks.go              how it proves its log current, and so can join without a silent voter
 //	parting.go            how that proof outlasts a reboot, after a clean stop
+//	namesake.go           how a machine that was replaced learns of that; acquaintance.go has stores compare whom they have met
 //	excerpt.go            how entries are copied outside Raft
 //	fork.go               a new history, which only an operator begins
 //	witness.go            whom it must ask before it founds or forks

@@ -66,9 +66,9 @@ func (g *Group) nextConfiguration(r configuration) (next configuration, due bool
 		switch {
 		case name == g.core.name:
 			continue
-		case !r.votes(name) && g.core.inTouch(name):
+		case !r.votes(name) && g.core.inTouch(name) && g.mayVote(name, r):
 			next = r.withVoter(name) // it need not have caught up: a voter that lags is no worse than none
-		case r.votes(name) && g.core.unheardFor(name) >= g.patienceBeforeDemoting(r) && !g.heardByPeer(name):
+		case r.votes(name) && g.core.absentFor(name) >= g.patienceBeforeDemoting(r) && !g.heardByPeer(name):
 			next = r.withoutVoter(name)
 		default:
 			continue
@@ -96,9 +96,9 @@ func (g *Group) founders(r configuration) (marks []uint64) {
 	return slices.DeleteFunc(append(marks, g.log.founder), func(mark uint64) bool { return mark == 0 })
 }
 
-// patienceBeforeDemoting is short while an incoming learner waits to hear every voter, as it does when it replaces a dead one.
+// patienceBeforeDemoting is short while an incoming learner waits to meet every voter, as it does when it replaces a dead one.
 func (g *Group) patienceBeforeDemoting(r configuration) time.Duration {
-	if rep := g.recentReport(r.incoming); rep != nil && rep.phase.awaitsPoll() {
+	if rep := g.recentReport(r.incoming); rep != nil && (rep.phase.awaitsPoll() || !g.mayVote(r.incoming, r)) {
 		return steadyFor
 	}
 	return demoteAfter
@@ -119,7 +119,7 @@ func (g *Group) nextMove(r configuration) (next configuration, due bool) {
 		if next = r.withVoter(r.incoming); next.mayBeJoint() {
 			next.outgoing = g.surplus(next)
 		}
-		return next, rep != nil && rep.caughtUp && rep.configuration.index == r.index && g.keepsUp(r.incoming)
+		return next, rep != nil && rep.caughtUp && rep.configuration.index == r.index && g.keepsUp(r.incoming) && g.mayVote(r.incoming, r)
 	case len(r.holders) > len(g.wanted):
 		return g.withoutSurplus(r)
 	case slices.ContainsFunc(g.wanted, func(name string) bool { return !r.holds(name) }) && g.splitsFirst(r):

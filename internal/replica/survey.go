@@ -59,11 +59,12 @@ type survey struct {
 	roll     *rollCall
 	recovers bool     // an operator has asked this replica to
 	marked   position // see Group.marked
+	current  bool     // see rejoin
 }
 
 func (g *Group) survey() survey {
 	marked, _ := g.marked()
-	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.roll, g.recovery.term != 0, marked}
+	return survey{g.reports(), g.core.name, g.log, g.phase, g.applied, g.newestConfiguration(), g.wanted, g.core.topology, g.core.roll, g.recovery.term != 0, marked, g.current}
 }
 
 func (s survey) lists(store string) bool {

@@ -32,12 +32,16 @@ func (s *store) askWhoLeads(shard int) {
 
 // keepAsking is a query node that asks all replicas who leads, whether or not it has cause, as when its own link to the leader is bad.
 func (w *world) keepAsking() {
+	w.askAll()
+	w.after(20*time.Millisecond, w.keepAsking)
+}
+
+func (w *world) askAll() {
 	for _, s := range w.stores {
 		for shard := range w.shards {
 			s.askWhoLeads(shard)
 		}
 	}
-	w.after(20*time.Millisecond, w.keepAsking)
 }
 
 func (w *world) ledByOthersThan(old *store) bool {

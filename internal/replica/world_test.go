@@ -40,6 +40,7 @@ type world struct {
 	trace  maphash.Hash // of every delivery and answer
 
 	stores  []*store
+	ghosts  []*store // machines that have been replaced, and may still run
 	shards  [][]string
 	splits  []topology.Split
 	removed []string // stores that the topology does not list
@@ -137,6 +138,26 @@ func (w *world) isCut(from, to string) bool {
 	return w.cut[[2]string{from, to}] || w.time < max(w.store(from).silentUntil, w.store(to).silentUntil)
 }
 
+// dial returns the machine at which this one's messages for a store arrive, or nil if they do not.
+func (s *store) dial(name string) *store {
+	to := s.world.store(name)
+	if i := slices.IndexFunc(s.ghosts, func(g *store) bool { return g.name == name && g.dialledBy[s.name] }); i >= 0 {
+		return s.ghosts[i]
+	}
+	if s.reaches != nil && !s.reaches[name] || s.reaches == nil && s.isCut(s.name, name) {
+		return nil
+	}
+	return to
+}
+
+// connect is dial for a call, which needs the way back too.
+func (s *store) connect(name string) *process {
+	if to := s.dial(name); to != nil && (s.reaches != nil || to.reaches != nil || !s.isCut(name, s.name)) {
+		return to.process
+	}
+	return nil
+}
+
 func (w *world) after(d time.Duration, f func()) {
 	w.serial++
 	heap.Push(&w.events, event{w.time + d, w.serial, f})
@@ -220,6 +241,9 @@ type store struct {
 	syncTime     func() time.Duration // if set, its log's disk is slow
 	jobTime      time.Duration        // how much longer each job of its machines takes
 	tricklesFrom time.Duration        // if set, its links have since run at half the speed of what is sent
+
+	// Only a ghost has these. No cut applies to it.
+	reaches, dialledBy map[string]bool
 }
 
 // A process is one run of a store, and its core's host.
@@ -361,7 +385,8 @@ func (p *process) post(context.Context, func(func(error))) error {
 func (p *process) send(to string, b []byte) {
 	w := p.store.world
 	_, listed := p.topology.Node(to) // or else it has no address
-	if w.sent++; !listed || w.isCut(p.name, to) || p.broke(to) || w.chance(w.noise) {
+	receiver := p.store.dial(to)
+	if w.sent++; !listed || receiver == nil || p.broke(to) || w.chance(w.noise) {
 		return
 	}
 	delay := w.upTo(time.Millisecond)
@@ -377,7 +402,7 @@ func (p *process) send(to string, b []byte) {
 		v, err := decodeEnvelope(b)
 		w.check(err == nil, "%v", err)
 		fmt.Fprint(&w.trace, w.time, to, len(b))
-		if q := w.store(to).process; q != nil {
+		if q := receiver.process; q != nil {
 			q.do(func() {
 				q.deliver(p.name, v, func(err error) { w.check(err == nil, "%s refuses a message from %s: %v", to, p.name, err) })
 			})
@@ -401,7 +426,7 @@ func (p *process) ping(to string) {
 	p.pinged[to] = w.time
 	var try func()
 	try = func() {
-		if q := w.store(to).process; q != nil && !q.paused() && !w.isCut(p.name, to) && !w.isCut(to, p.name) {
+		if q := p.store.connect(to); q != nil && !q.paused() {
 			delete(p.pinged, to)
 		} else if p.alive() {
 			w.after(2*time.Millisecond, try)
@@ -478,7 +503,7 @@ func (p *process) call(shard int, to string, delay time.Duration, ask func(q *pr
 		}
 	}
 	w.after(3*time.Second, func() { p.do(once(lost)) })
-	if q := w.store(to).process; q != nil && !w.isCut(p.name, to) && !w.isCut(to, p.name) {
+	if q := p.store.connect(to); q != nil {
 		q.later(time.Millisecond, func() {
 			if g := q.group(shard); g != nil {
 				ask(q, g, func(f func()) { p.later(delay, once(f)) })

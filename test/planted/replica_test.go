@@ -180,10 +180,10 @@ var flawsOfSplits = map[string]flaw{
 // predecessor's vote, it joins as a learner, and only then is it made a voter.
 var newMember = []edit{
 	{"replica/join.go", "	case g.log.exists():\n", "	case g.log.lost && slices.Contains(g.newestConfiguration().electorate(), g.core.name):\n	case g.log.exists():\n"},
-	{"replica/reshape.go", "		case !r.votes(name) && g.core.inTouch(name):", `		case g.reportOf(name) != nil && g.reportOf(name).lost:
+	{"replica/reshape.go", "		case !r.votes(name) && g.core.inTouch(name) && g.mayVote(name, r):", `		case g.reportOf(name) != nil && g.reportOf(name).lost:
 			if !r.votes(name) { continue }
 			next = r.withoutVoter(name)
-		case !r.votes(name) && g.core.inTouch(name):`},
+		case !r.votes(name) && g.core.inTouch(name) && g.mayVote(name, r):`},
 }
 
 var refutation = regexp.MustCompile(`after \d+ states: .*\n.*`)

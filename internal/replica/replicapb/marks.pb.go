@@ -241,16 +241,18 @@ func (x *LogMark) GetCommitIndex() uint64 {
 
 // A PeerMark is what a store has heard of another store's marks.
 type PeerMark struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`                                  // of the marks that the peer last had
-	Changes       uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`                         // how often that id or the run has changed
-	OwnChanges    uint64                 `protobuf:"varint,4,opt,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"` // the highest Witness.changes that the peer has sent under that id
-	Run           uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
-	Answered      bool                   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"` // the peer has heard this store under these marks, so own_changes includes that
-	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`     // the highest that the peer has sent under that id
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id                  uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`                                  // of the marks that the peer last had
+	Changes             uint64                 `protobuf:"varint,3,opt,name=changes,proto3" json:"changes,omitempty"`                         // how often that id or the run has changed
+	OwnChanges          uint64                 `protobuf:"varint,4,opt,name=own_changes,json=ownChanges,proto3" json:"own_changes,omitempty"` // the highest Witness.changes that the peer has sent under that id
+	Run                 uint64                 `protobuf:"fixed64,5,opt,name=run,proto3" json:"run,omitempty"`
+	Answered            bool                   `protobuf:"varint,6,opt,name=answered,proto3" json:"answered,omitempty"`                                                      // the peer has heard this store under these marks, so own_changes includes that
+	Serial              uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`                                                          // the highest that the peer has sent under that id
+	ChangesAfterParting uint64                 `protobuf:"varint,230,opt,name=changes_after_parting,json=changesAfterParting,proto3" json:"changes_after_parting,omitempty"` // what own_changes is to be once the peer has counted this run, if that has taken up parting marks
+	Absent              int64                  `protobuf:"varint,231,opt,name=absent,proto3" json:"absent,omitempty"`                                                        // for how many ms the two had been out of touch
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *PeerMark) Reset() {
@@ -332,6 +334,20 @@ func (x *PeerMark) GetSerial() uint64 {
 	return 0
 }
 
+func (x *PeerMark) GetChangesAfterParting() uint64 {
+	if x != nil {
+		return x.ChangesAfterParting
+	}
+	return 0
+}
+
+func (x *PeerMark) GetAbsent() int64 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
 // A Witness is part of every envelope between two stores.
 type Witness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -343,6 +359,9 @@ type Witness struct {
 	Seconds       []uint32               `protobuf:"varint,6,rep,packed,name=seconds,proto3" json:"seconds,omitempty"`                     // the shards for which the sender offers a peer's seed, and lacks its files
 	Serial        uint64                 `protobuf:"varint,7,opt,name=serial,proto3" json:"serial,omitempty"`                              // of the sender's marks
 	HeardSerial   uint64                 `protobuf:"varint,8,opt,name=heard_serial,json=heardSerial,proto3" json:"heard_serial,omitempty"` // the highest that the sender has heard of the receiver's
+	Heard         *uint64                `protobuf:"fixed64,230,opt,name=heard,proto3,oneof" json:"heard,omitempty"`                       // the digest of the last Witness that the sender has had from the receiver; unset up to cluster version 4
+	Acquaintances []*Acquaintance        `protobuf:"bytes,231,rep,name=acquaintances,proto3" json:"acquaintances,omitempty"`               // only beside reports: the other stores of those shards
+	Predecessor   uint64                 `protobuf:"fixed64,232,opt,name=predecessor,proto3" json:"predecessor,omitempty"`                 // only beside reports: the last incarnation that the sender knew under the receiver's name and other marks, or 0
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -433,6 +452,96 @@ func (x *Witness) GetHeardSerial() uint64 {
 	return 0
 }
 
+func (x *Witness) GetHeard() uint64 {
+	if x != nil && x.Heard != nil {
+		return *x.Heard
+	}
+	return 0
+}
+
+func (x *Witness) GetAcquaintances() []*Acquaintance {
+	if x != nil {
+		return x.Acquaintances
+	}
+	return nil
+}
+
+func (x *Witness) GetPredecessor() uint64 {
+	if x != nil {
+		return x.Predecessor
+	}
+	return 0
+}
+
+// An Acquaintance is what the sender of an envelope knows of a third store.
+type Acquaintance struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Id            uint64                 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`        // of that store's marks, or 0 if the two have not met
+	Absent        int64                  `protobuf:"varint,3,opt,name=absent,proto3" json:"absent,omitempty"` // as in PeerMark
+	Mutual        bool                   `protobuf:"varint,4,opt,name=mutual,proto3" json:"mutual,omitempty"` // that store has heard the sender under those marks
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Acquaintance) Reset() {
+	*x = Acquaintance{}
+	mi := &file_internal_replica_replicapb_marks_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Acquaintance) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Acquaintance) ProtoMessage() {}
+
+func (x *Acquaintance) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_replica_replicapb_marks_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Acquaintance.ProtoReflect.Descriptor instead.
+func (*Acquaintance) Descriptor() ([]byte, []int) {
+	return file_internal_replica_replicapb_marks_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Acquaintance) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Acquaintance) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Acquaintance) GetAbsent() int64 {
+	if x != nil {
+		return x.Absent
+	}
+	return 0
+}
+
+func (x *Acquaintance) GetMutual() bool {
+	if x != nil {
+		return x.Mutual
+	}
+	return false
+}
+
 var File_internal_replica_replicapb_marks_proto protoreflect.FileDescriptor
 
 const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
@@ -460,7 +569,7 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\vcommit_term\x18\n" +
 	" \x01(\x04R\n" +
 	"commitTerm\x12!\n" +
-	"\fcommit_index\x18\v \x01(\x04R\vcommitIndex\"\xaf\x01\n" +
+	"\fcommit_index\x18\v \x01(\x04R\vcommitIndex\"\xfd\x01\n" +
 	"\bPeerMark\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x18\n" +
@@ -469,7 +578,9 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"ownChanges\x12\x10\n" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x1a\n" +
 	"\banswered\x18\x06 \x01(\bR\banswered\x12\x16\n" +
-	"\x06serial\x18\a \x01(\x04R\x06serial\"\xd0\x01\n" +
+	"\x06serial\x18\a \x01(\x04R\x06serial\x123\n" +
+	"\x15changes_after_parting\x18\xe6\x01 \x01(\x04R\x13changesAfterParting\x12\x17\n" +
+	"\x06absent\x18\xe7\x01 \x01(\x03R\x06absent\"\xde\x02\n" +
 	"\aWitness\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\achanges\x18\x02 \x01(\x04R\achanges\x12\x1a\n" +
@@ -478,7 +589,16 @@ const file_internal_replica_replicapb_marks_proto_rawDesc = "" +
 	"\x03run\x18\x05 \x01(\x06R\x03run\x12\x18\n" +
 	"\aseconds\x18\x06 \x03(\rR\aseconds\x12\x16\n" +
 	"\x06serial\x18\a \x01(\x04R\x06serial\x12!\n" +
-	"\fheard_serial\x18\b \x01(\x04R\vheardSerialB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
+	"\fheard_serial\x18\b \x01(\x04R\vheardSerial\x12\x1a\n" +
+	"\x05heard\x18\xe6\x01 \x01(\x06H\x00R\x05heard\x88\x01\x01\x12C\n" +
+	"\racquaintances\x18\xe7\x01 \x03(\v2\x1c.fanout.replica.AcquaintanceR\racquaintances\x12!\n" +
+	"\vpredecessor\x18\xe8\x01 \x01(\x06R\vpredecessorB\b\n" +
+	"\x06_heard\"b\n" +
+	"\fAcquaintance\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06absent\x18\x03 \x01(\x03R\x06absent\x12\x16\n" +
+	"\x06mutual\x18\x04 \x01(\bR\x06mutualB7Z5github.com/fanoutdb/fanout/internal/replica/replicapbb\x06proto3"
 
 var (
 	file_internal_replica_replicapb_marks_proto_rawDescOnce sync.Once
@@ -492,22 +612,24 @@ func file_internal_replica_replicapb_marks_proto_rawDescGZIP() []byte {
 	return file_internal_replica_replicapb_marks_proto_rawDescData
 }
 
-var file_internal_replica_replicapb_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_replica_replicapb_marks_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_replica_replicapb_marks_proto_goTypes = []any{
-	(*Marks)(nil),    // 0: fanout.replica.Marks
-	(*LogMark)(nil),  // 1: fanout.replica.LogMark
-	(*PeerMark)(nil), // 2: fanout.replica.PeerMark
-	(*Witness)(nil),  // 3: fanout.replica.Witness
+	(*Marks)(nil),        // 0: fanout.replica.Marks
+	(*LogMark)(nil),      // 1: fanout.replica.LogMark
+	(*PeerMark)(nil),     // 2: fanout.replica.PeerMark
+	(*Witness)(nil),      // 3: fanout.replica.Witness
+	(*Acquaintance)(nil), // 4: fanout.replica.Acquaintance
 }
 var file_internal_replica_replicapb_marks_proto_depIdxs = []int32{
 	1, // 0: fanout.replica.Marks.logs:type_name -> fanout.replica.LogMark
 	2, // 1: fanout.replica.Marks.peers:type_name -> fanout.replica.PeerMark
 	1, // 2: fanout.replica.Marks.earlier:type_name -> fanout.replica.LogMark
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 3: fanout.replica.Witness.acquaintances:type_name -> fanout.replica.Acquaintance
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_replica_replicapb_marks_proto_init() }
@@ -515,13 +637,14 @@ func file_internal_replica_replicapb_marks_proto_init() {
 	if File_internal_replica_replicapb_marks_proto != nil {
 		return
 	}
+	file_internal_replica_replicapb_marks_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_replica_replicapb_marks_proto_rawDesc), len(file_internal_replica_replicapb_marks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
