@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -207,6 +208,9 @@ func TestAReplacedMachineThatStartsAgainLosesNothing(t *testing.T) {
 
 // freeze stops a store's machine, and returns what wakes it in the place of whatever then runs under that name.
 func (s *store) freeze() (wake func()) {
+	for slices.ContainsFunc(s.process.held(), func(g *Group) bool { return g.working }) { // or else the job would never end
+		s.run(10 * time.Microsecond)
+	}
 	frozen, left := s.process, machine{s.disk, s.marks}
 	s.kill()
 	return func() {
