@@ -184,10 +184,18 @@ func (g *Group) owesBirth(e *raftpb.Entry, b birth) bool {
 		return false
 	}
 	if child := c.group(b.Child); child != nil {
-		copying := child.activity != idle && slices.Contains(child.newestConfiguration().births, b)
+		copying := (child.activity != idle || child.lacksOnlyLog(b)) && slices.Contains(child.newestConfiguration().births, b)
 		return !copying && !slices.Contains(child.log.births(), b)
 	}
 	return !c.hasHandedOn(b)
+}
+
+// lacksOnlyLog reports whether a child has samples from after its birth, which a sound peer's can be compared with. Bearing would set them aside.
+func (g *Group) lacksOnlyLog(b birth) bool {
+	return !g.log.hasData() && g.machine.Durable() > b.Index && slices.ContainsFunc(g.core.peers, func(p *peer) bool {
+		r := g.recentReport(p.name)
+		return r != nil && r.sound
+	})
 }
 
 // bear gives the child its machine and its log.
@@ -238,7 +246,7 @@ func firstBaseOf(e *raftpb.Entry, b birth) base {
 // beginAt starts a child's log.
 //
 // A child that has never run on this store has promised nothing, so its log is current. Any other is as an old copy of its
-// disk, or as a lost one if the parent's was lost. If the split is even younger than this process, the child has
+// disk, or as a lost one if the parent's was lost and nothing shows that the child was never here. If the split is even younger than this process, the child has
 // nothing to learn from a poll. It is as a replica that joined at the split, and has been paused since.
 func (g *Group) beginAt(first base, parent *Group) {
 	l := g.log
@@ -252,7 +260,7 @@ func (g *Group) beginAt(first base, parent *Group) {
 			g.eagerCampaigns = silenceTicks
 		}
 	}
-	l.state = state{term: l.term, vote: l.vote, backs: l.backs, lost: !g.current && parent.log.mayHaveLost(first.index)}
+	l.state = state{term: l.term, vote: l.vote, backs: l.backs, lost: l.lost && !g.current && parent.log.mayHaveLost(first.index)}
 	l.cut(first)
 	l.enterTerm(first.term, idOf(g.core.name))
 	g.clock.origin.Store(int64(parent.clock.get()))
@@ -299,7 +307,9 @@ func (c *core) neverHad(shard int) bool {
 func (g *Group) noteMissedBirths() {
 	c := g.core
 	for _, child := range g.newestConfiguration().births.childrenOf(g.shard) {
-		if c.group(child) == nil && c.tombstones[child] == nil && c.neverHad(child) {
+		if open := c.group(child); open != nil {
+			open.log.dirty = open.log.dirty || !open.log.hasData() && !open.log.lost
+		} else if c.tombstones[child] == nil && c.neverHad(child) {
 			c.tombstones[child] = &log{file: c.file, dirty: true}
 		}
 	}

@@ -3,11 +3,14 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/fanoutdb/fanout/internal/replica/wal/waltest"
 )
 
 type splitStep string
@@ -216,4 +219,68 @@ func TestAShardSplitsBesideADeadRetiredStore(t *testing.T) {
 			w.until("the child's backfills resume", 20*time.Second, func() bool { return w.confirmed(3) > 0 })
 		})
 	}
+}
+
+// The child cannot begin while c fails to shed it. Meanwhile b loses its disk, and the parent leaves a and comes back from before the split.
+func TestAStoreThatHasNeverHadAChildIsNoLostDiskOnceItsParentReturns(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
+			t.Parallel()
+			w, a, b, c := busyWorld(t, 1, "d")
+			w.logBytes = defaultLogBytes
+			for _, s := range w.stores {
+				s.restartWith(s.disk)
+			}
+			w.requireHealthy(10 * time.Second)
+			a.failsAt, c.failsAt = bearing, shedding
+			w.planSplitOfShard0("a", "b", "c")
+			w.until("b has the child", 10*time.Second, func() bool { return b.disk.machines[3].index > 0 })
+			moveParent := func(to ...string) {
+				w.shards = slices.Concat([][]string{to}, w.shards[1:])
+				for _, s := range w.stores {
+					s.readTopology()
+				}
+			}
+			b.restartWith(emptyDisk())
+			w.run(5 * time.Second)
+			moveParent("d", "b", "c")
+			w.until("the parent has left a", time.Minute, func() bool { return a.process.group(0) == nil })
+			moveParent("a", "b", "c")
+			w.run(5 * time.Second)
+			if restarts {
+				a.restartWith(a.disk)
+			}
+			w.run(5 * time.Second)
+			a.failsAt, c.failsAt = "", ""
+			w.requireHealthy(time.Minute)
+		})
+	}
+}
+
+func TestAChildThatHasLostOnlyItsLogIsNotBornAgain(t *testing.T) {
+	t.Parallel()
+	w, a, b, c := busyWorld(t, 1, "d")
+	w.logBytes = defaultLogBytes
+	for _, s := range w.stores {
+		s.restartWith(s.disk)
+	}
+	w.requireHealthy(10 * time.Second)
+	before := maps.Clone(c.disk.machines)
+	w.planSplitOfShard0("a", "b", "c")
+	w.requireHealthy(20 * time.Second)
+	w.shards = append(w.shards[:3:3], []string{"d", "b", "c"})
+	w.listAllBut()
+	w.requireHealthy(20 * time.Second)
+	c.saveAll()
+	c.kill()
+	w.store("d").kill() // so that the child waits
+	for _, s := range []*store{a, b, c} { // so that c's parent comes to the split again
+		s.disk.machines[0] = before[0]
+	}
+	c.disk.log = &waltest.Disk{}
+	c.start()
+	w.run(5 * time.Second)
+	w.store("d").start()
+	w.requireHealthy(time.Minute)
+	require.Empty(t, c.aside)
 }
