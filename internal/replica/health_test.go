@@ -54,14 +54,17 @@ func TestAHiddenLeaderHandsOverToAStoreThatHasRecovered(t *testing.T) {
 
 func TestARestartBesideAVerySlowDiskKeepsTheLeader(t *testing.T) {
 	t.Parallel()
-	w, a, b, c := busyWorld(t, 1)
-	c.syncsIn(2 * time.Second)
-	w.run(3 * time.Second)
-	term := a.process.group(0).log.term
-	w.cutBetween(b, c) // so that b cannot rejoin
-	b.reboot()
-	require.Less(t, w.longestStall(40*time.Second), 10*time.Second)
-	require.Equal(t, term, a.process.group(0).log.term)
+	for seed := range uint64(6) {
+		w := worldWithLongLogs(t, seed)
+		a, b, c := w.stores[0], w.stores[1], w.stores[2]
+		c.syncsIn(2 * time.Second)
+		w.run(3 * time.Second)
+		term := a.process.group(0).log.term
+		w.cutBetween(b, c) // so that b cannot rejoin
+		b.reboot()
+		require.Less(t, w.longestStall(40*time.Second), 10*time.Second)
+		require.Equal(t, term, a.process.group(0).log.term)
+	}
 }
 
 // The slow follower would take several syncs to confirm the lead.
