@@ -542,3 +542,14 @@ func TestNewStoresReportNoLossOfAShardThatIsYetToCome(t *testing.T) {
 	clear(w.cut)
 	w.until("the shard has moved", time.Minute, func() bool { return w.store("d").status(0).Serving })
 }
+
+func TestAStoreThatLosesBothPeersSaysSo(t *testing.T) {
+	t.Parallel()
+	for _, ways := range [][2]bool{{true, true}, {true, false}} {
+		w, _, _, c := busyWorld(t, 1)
+		w.isolate("c", ways[0], ways[1])
+		w.until("c says so", silence+tick, func() bool { return c.status(0).Risk != "" })
+		clear(w.cut)
+		w.until("c is in touch", 2*beat, func() bool { return c.status(0).Risk == "" })
+	}
+}
