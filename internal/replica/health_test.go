@@ -271,8 +271,8 @@ func (w *world) longestStall(d time.Duration) (longest time.Duration) {
 }
 
 // worldWithLongLogs is a busyWorld whose stores do not spend most of their syncs on beginning and dropping segments.
-func worldWithLongLogs(t *testing.T, seed uint64) *world {
-	w := newWorld(t, seed)
+func worldWithLongLogs(t *testing.T, seed uint64, spares ...string) *world {
+	w := newWorld(t, seed, spares...)
 	w.logBytes = defaultLogBytes
 	for _, s := range w.stores {
 		s.restartWith(s.disk)

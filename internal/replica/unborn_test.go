@@ -226,12 +226,8 @@ func TestAStoreThatHasNeverHadAChildIsNoLostDiskOnceItsParentReturns(t *testing.
 	for _, restarts := range []bool{false, true} {
 		t.Run(fmt.Sprint("restarts: ", restarts), func(t *testing.T) {
 			t.Parallel()
-			w, a, b, c := busyWorld(t, 1, "d")
-			w.logBytes = defaultLogBytes
-			for _, s := range w.stores {
-				s.restartWith(s.disk)
-			}
-			w.requireHealthy(10 * time.Second)
+			w := worldWithLongLogs(t, 1, "d")
+			a, b, c := w.stores[0], w.stores[1], w.stores[2]
 			a.failsAt, c.failsAt = bearing, shedding
 			w.planSplitOfShard0("a", "b", "c")
 			w.until("b has the child", 10*time.Second, func() bool { return b.disk.machines[3].index > 0 })
@@ -259,12 +255,8 @@ func TestAStoreThatHasNeverHadAChildIsNoLostDiskOnceItsParentReturns(t *testing.
 
 func TestAChildThatHasLostOnlyItsLogIsNotBornAgain(t *testing.T) {
 	t.Parallel()
-	w, a, b, c := busyWorld(t, 1, "d")
-	w.logBytes = defaultLogBytes
-	for _, s := range w.stores {
-		s.restartWith(s.disk)
-	}
-	w.requireHealthy(10 * time.Second)
+	w := worldWithLongLogs(t, 1, "d")
+	a, b, c := w.stores[0], w.stores[1], w.stores[2]
 	before := maps.Clone(c.disk.machines)
 	w.planSplitOfShard0("a", "b", "c")
 	w.requireHealthy(20 * time.Second)
@@ -273,7 +265,7 @@ func TestAChildThatHasLostOnlyItsLogIsNotBornAgain(t *testing.T) {
 	w.requireHealthy(20 * time.Second)
 	c.saveAll()
 	c.kill()
-	w.store("d").kill() // so that the child waits
+	w.store("d").kill()                   // so that the child waits
 	for _, s := range []*store{a, b, c} { // so that c's parent comes to the split again
 		s.disk.machines[0] = before[0]
 	}
