@@ -107,8 +107,8 @@ func (rs reports) reporter(name string) *peer {
 
 // mayVote reports whether a learner and each other voter have heard each other, as the processes that this leader knows.
 func (g *Group) mayVote(learner string, r configuration) bool {
-	l := g.reports().reporter(learner)
-	return l != nil && !slices.ContainsFunc(without(r.voters, g.core.name), func(voter string) bool {
+	l := g.core.peer(learner) // of whatever history, since only a voter's can stop this one for `fanout recover`
+	return l.reports != nil && !slices.ContainsFunc(without(r.voters, g.core.name), func(voter string) bool {
 		a := l.accountOf(voter)
 		return l.tells && (!a.GetMutual() || a.Id != g.core.peer(voter).marksID)
 	})

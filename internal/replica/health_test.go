@@ -548,7 +548,8 @@ func TestAStoreThatLosesBothPeersSaysSo(t *testing.T) {
 	for _, ways := range [][2]bool{{true, true}, {true, false}} {
 		w, _, _, c := busyWorld(t, 1)
 		w.isolate("c", ways[0], ways[1])
-		w.until("c says so", silence+tick, func() bool { return c.status(0).Risk != "" })
+		w.run(silence + beat)
+		require.NotEmpty(t, c.status(0).Risk)
 		clear(w.cut)
 		w.until("c is in touch", 2*beat, func() bool { return c.status(0).Risk == "" })
 	}
