@@ -71,10 +71,11 @@ type Change struct {
 	MinT, MaxT int64
 	Stamp      int64
 	Backfill   bool
-	// Lateness is LatenessOf a remote write. Unless it is 0, Shared has labels that all the
-	// series have, such as a sender's external labels.
-	Lateness uint8
-	Shared   labels.Labels
+	Lateness   uint8 // LatenessOf a remote write
+	// Shared has labels that all the series have, such as a sender's external labels. A deletion has none.
+	// Neither it nor Kinds says anything of a write that is on time.
+	Shared labels.Labels
+	Kinds  Kinds
 	// First and Last, unless they are 0, bound the samples themselves, where MinT and MaxT are widened by all
 	// that those can change in the merged series of HA groups. Nothing else has then changed.
 	First, Last int64

@@ -126,7 +126,7 @@ func (cs Changes) proto() (all []*feedpb.Change) {
 	for _, c := range cs {
 		var shared wire.Encoder
 		shared.Labels(c.Shared)
-		all = append(all, &feedpb.Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: shared.B, First: c.First, Last: c.Last})
+		all = append(all, &feedpb.Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: shared.B, Kinds: []byte(c.Kinds), First: c.First, Last: c.Last})
 	}
 	return all
 }
@@ -164,9 +164,9 @@ func (r *Replica) set(m *feedpb.Replica) (err error) {
 func changesOf(all []*feedpb.Change) (cs []Change, err error) {
 	for _, c := range all {
 		shared := wire.NewDecoder(c.Shared)
-		cs = append(cs, Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: shared.Labels(), First: c.First, Last: c.Last})
-		if err := shared.Finish(); err != nil {
-			return nil, err
+		cs = append(cs, Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: shared.Labels(), Kinds: Kinds(c.Kinds), First: c.First, Last: c.Last})
+		if err := shared.Finish(); err != nil || !cs[len(cs)-1].Kinds.Valid() {
+			return nil, cmp.Or(err, wire.ErrMalformed)
 		}
 	}
 	return cs, nil

@@ -193,6 +193,7 @@ func (c *Cache) Reuse(ctx context.Context, r Reader, key plan.Key, g steps.Grid,
 			if n.popular && g.Aligned() && !r.Refreshing {
 				c.refreshAhead(ctx, n, version, compute)
 			}
+			c.catchUp(n)
 			return Value{n.old.table.Pick(g), version}, max(g.Len-joined, 0), nil
 		}
 		f, leads := c.board(ctx, n, compute, failures < mostFailures)

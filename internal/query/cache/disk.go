@@ -43,7 +43,7 @@ const (
 // keep their commit timestamps, and a node that starts asks the shards for all the changes that they
 // remember. So whatever happened meanwhile spoils the same steps as if the node had been running.
 //
-// No file is kept that has steps from before the last deletion of series, since it may have their labels.
+// No file is kept that has steps from before a deletion of series that it could have read, since it may have their labels.
 type folder struct {
 	*Cache
 	dir    string
@@ -56,10 +56,11 @@ type file struct {
 	name    string
 	written time.Time
 	asOf    int64 // of its oldest extent
+	spared  int64 // no deletion with an earlier stamp has taken series whose labels it may have
 }
 
 func fileOf(name string, t *entry) file {
-	f := file{name, time.Now(), math.MaxInt64}
+	f := file{name, time.Now(), math.MaxInt64, math.MinInt64}
 	for _, s := range t.extents {
 		f.asOf = min(f.asOf, s.asOf)
 	}
@@ -207,7 +208,7 @@ func (f *folder) save(ctx context.Context) (err error) {
 	for _, key := range evicted {
 		f.forget(key)
 	}
-	f.purge(f.lastDeletion(f.view()))
+	f.purge(f.view())
 	budget := int64(saveBytes)
 	for _, key := range due {
 		if t := f.take(key, budget > 0 && err == nil && ctx.Err() == nil); t != nil {
@@ -217,20 +218,21 @@ func (f *folder) save(ctx context.Context) (err error) {
 	return err
 }
 
-// purge deletes the files from before a deletion of series.
-func (f *folder) purge(deletedAt int64) {
-	if deletedAt == 0 {
-		return
-	}
+// purge deletes the files that may have the labels of deleted series, and those that Purge has asked for.
+func (f *folder) purge(v *feed.View) {
+	asked := f.askedPurge(v)
 	for key, old := range f.files {
-		if old.predates(deletedAt) {
+		if old.predates(asked) || old.mayHaveDeleted(key, v) {
 			f.forget(key)
+		} else if old.spared <= v.DeletedAt {
+			old.spared = v.Heard
+			f.files[key] = old
 		}
 	}
-	f.purged.Store(deletedAt)
+	f.purged.Store(asked)
 }
 
-// Purge has the files from before a stamp deleted, as if series had been deleted then, and reports whether they are gone.
+// Purge has all files from before a stamp deleted, and reports whether they are gone.
 func (c *Cache) Purge(stamp int64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -238,13 +240,13 @@ func (c *Cache) Purge(stamp int64) bool {
 	return c.purged.Load() >= stamp
 }
 
-// lastDeletion returns the stamp that no file may predate.
-func (c *Cache) lastDeletion(v *feed.View) int64 {
+// askedPurge returns the stamp that no file may predate.
+func (c *Cache) askedPurge(v *feed.View) int64 {
 	asked := c.toPurge.Load()
 	if asked > v.Latest { // The clocks may have gone back with a restore. If this node only lags, it is asked again.
 		c.toPurge.CompareAndSwap(asked, v.Latest)
 	}
-	return max(v.DeletedAt, min(asked, v.Latest))
+	return min(asked, max(v.Latest, v.DeletedAt))
 }
 
 // survey sorts out the entries that have changed since it last ran.
@@ -296,7 +298,7 @@ func (f *folder) forget(key entryKey) {
 
 func (f *folder) write(key entryKey, t *entry) error {
 	v := f.view()
-	if v.Generation != t.basis.generation || fileOf("", t).predates(f.lastDeletion(v)) {
+	if unwritten := fileOf("", t); v.Generation != t.basis.generation || unwritten.predates(f.askedPurge(v)) || unwritten.mayHaveDeleted(key, v) {
 		return nil
 	}
 	e := wire.Encoder{B: make([]byte, 0, t.size)}

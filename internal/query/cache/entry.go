@@ -120,6 +120,33 @@ func (t *entry) answers(r Reader, key plan.Key, g steps.Grid) (Version, bool) {
 	return whole, lacks == 0
 }
 
+// catchUp gives a later version to the extents of an entry that many changes have left alone, as another job's import does.
+// Readers then need not go through those again, and it does no harm when the feed joins them with earlier ones of its own series.
+func (c *Cache) catchUp(n need) {
+	const many = 128
+	t, r := n.old, n.reader
+	behind := func(s extent) bool { return s.asOf < r.View.Changes[many].Stamp && s.asOf < r.View.Heard }
+	if t == nil || len(r.View.Changes) <= many || t.basis.generation != r.View.Generation || !slices.ContainsFunc(t.extents, behind) {
+		return
+	}
+	r.Role = plan.Alone
+	next := &entry{table: t.table, extents: slices.Clone(t.extents), cost: t.cost, inSurge: t.inSurge, passing: t.passing, basis: t.basis}
+	for i, s := range t.extents {
+		if !behind(s) || t.basis.alike(r.basis(), n.key, s.grid)[0].Len < s.grid.Len { // A purge must still find what has expired.
+			continue
+		}
+		for part, state := range s.split(r, n.key) {
+			if state == clean && part.grid.Len == s.grid.Len {
+				next.extents[i].asOf, next.extents[i].settled, next.unsaved = part.asOf, part.settled, 1
+			}
+			break
+		}
+	}
+	if next.unsaved > 0 {
+		c.swap(entryKeyOf(n.key.Text, t.table.Grid), t, next)
+	}
+}
+
 // gaps returns the steps to compute for n. They take the stale ones beside them along. Otherwise a sample would
 // show in some steps of an answer before the others, and the steps that one sender touches would expire a few at a time.
 func (n need) gaps() (gaps []steps.Grid) {

@@ -41,6 +41,7 @@ func (v Version) mayBeAhead(r Reader) bool { return r.Role != plan.Alone && !r.h
 func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 	return func(yield func(feed.Change, [2]int) bool) {
 		g := s.grid
+		var selection *feed.Selection
 		for _, c := range s.changes(r) {
 			start := c.MinT
 			if c.First != 0 && !s.mayBeAhead(r) { // What is settled says nothing of the writes that the value has already.
@@ -52,6 +53,14 @@ func (s extent) touched(r Reader, key plan.Key) iter.Seq2[feed.Change, [2]int] {
 			from, to := g.Between(first, last)
 			if from >= to {
 				continue
+			}
+			if c.Kinds != "" {
+				if selection == nil {
+					selection = feed.Select(r.Tenants, key.Selectors)
+				}
+				if !selection.MayRead(c.Kinds) {
+					continue
+				}
 			}
 			if owner := c.Shared.Get(tenant.StoredLabel); owner != "" && !r.Tenants.Sees(owner) {
 				continue

@@ -218,7 +218,7 @@ func (a *entryWriter) storeHeld(r *write.Record) (write.Reason, error) {
 	case samples.Duplicate:
 		a.duplicates++
 		if a.Backfill { // it must show at once, even if a remote write has only just brought it
-			a.changes.Note(r.T, true)
+			a.changes.NoteBackfill(r.T, a.id)
 		}
 	case samples.Conflict:
 		if !a.mayBeThinned(r.T) { // as one that another shard hands over may be
@@ -240,19 +240,22 @@ func (a *entryWriter) noteStored(ids []samples.ID, t int64, fromGroup bool) {
 	if a.stamp <= a.sweepsUntil && t+ha.Lookback >= a.seal.Through {
 		a.ruling.Ungrouped.Note(ids, t, fromGroup)
 	}
-	if lateness := feed.LatenessOf(t, a.stamp); lateness > 0 && !a.Backfill {
+	switch lateness := feed.LatenessOf(t, a.stamp); {
+	case a.Backfill:
+		a.changes.NoteBackfill(t, ids...)
+	case lateness > 0:
 		a.changes.NoteLate(t, lateness, ids...)
-	} else {
-		a.changes.Note(t, a.Backfill)
+	default:
+		a.changes.Note(t)
 	}
 }
 
-// nameLate gives the entry's late changes the labels that their series share.
-func (m *Machine) nameLate() {
-	if m.changes.HasLate() {
-		names := m.db.Names()
+// nameChanges says whose series the entry's late writes and backfills are of.
+func (a *entryWriter) nameChanges() {
+	if a.changes.LacksNames() {
+		names := a.db.Names()
 		defer names.Close()
-		m.changes.NameLate(names.Shared)
+		a.changes.Name(names, a.stamp)
 	}
 }
 

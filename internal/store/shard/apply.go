@@ -113,7 +113,7 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	if err == nil && !a.receipt.Moved {
 		err = commands[a.kind](&a, d.B)
 	}
-	m.nameLate()
+	a.nameChanges()
 	a.noteColdChanges()
 	a.noteUntoldChanges()
 	if len(m.changes.Pending()) == 0 {

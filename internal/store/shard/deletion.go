@@ -16,6 +16,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/base/wire"
 	"github.com/fanoutdb/fanout/internal/cluster/deletion"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -259,15 +260,21 @@ func (a *entryWriter) noteDeleted(proposed *shardpb.Deletion) *index.Set {
 	end := view.Generation().Next
 	reply, body, _ := whollyCovered(view, a.limiter.identifier, setOf(proposed, end), proposed.MinT, proposed.MaxT, nil) // Only an account refuses.
 	ids, change := setOf(body, end), changes.Change{MinT: math.MaxInt64, MaxT: math.MinInt64, Backfill: true}
+	names := a.db.Names()
+	defer names.Close()
+	kinds, kindOf := feed.Gathering{Detail: feed.Fine}, changes.KindReader(names)
 	for id, more := ids.Next(0); more; id, more = ids.Next(id + 1) {
 		first, last, _ := view.Span(id)
-		change.Cover(changes.Change{MinT: first, MaxT: last})
+		change.MinT, change.MaxT = min(change.MinT, first), max(change.MaxT, last)
+		kinds.Add(kindOf(id))
 	}
-	if change.MinT <= change.MaxT {
-		if a.groups.turns != nil { // Without one sender's copy, another's may show at any later time.
-			change.MaxT = math.MaxInt64
-		}
-		a.changes.Add(change)
+	if change.MinT > change.MaxT { // They have no samples left, but a cache's files may have their labels.
+		change.MinT = change.MaxT
+	} else if a.groups.turns != nil { // Without one sender's copy, another's may show at any later time.
+		change.MaxT = math.MaxInt64
+	}
+	if change.Kinds = kinds.Kinds(); ids.Len() > 0 {
+		a.changes.NoteWhole(change)
 	}
 	a.deleted = reply
 	return ids

@@ -35,7 +35,7 @@ func TestLateCopiesNeitherUndoNorRepeatADeletion(t *testing.T) {
 	l.wait(second)
 	surveyed, entry := l.deletionOf("a", math.MinInt64, math.MaxInt64, math.MaxUint32)
 	require.EqualValues(t, 1, l.commit(entry).deleted.Series)
-	require.Equal(t, []changes.Change{{MinT: epoch - hour, MaxT: epoch, Stamp: l.now, Backfill: true}}, l.changes.Since(l.now))
+	require.Equal(t, []changes.Change{{MinT: epoch - hour, MaxT: epoch, Stamp: l.now, Backfill: true, Kinds: kindsOf("a")}}, l.changes.Since(l.now))
 	require.Equal(t, l.applied, l.written.Load())
 
 	l.wait(second)

@@ -65,7 +65,7 @@ func (a electorate) MetLimit() { a.limitedAt = a.stamp }
 func (a electorate) End(id samples.ID, t int64) error {
 	result, err := a.db.Append(id, t, math.Float64frombits(value.StaleNaN))
 	if err == nil && result == samples.Stored {
-		a.changes.Note(t, false)
+		a.changes.Note(t)
 	}
 	return err
 }

@@ -9,11 +9,19 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 	"github.com/stretchr/testify/require"
 
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/replica"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 )
+
+// kindsOf returns those of a metric that has no tenant and no job.
+func kindsOf(metric string) feed.Kinds {
+	kinds := feed.Gathering{Detail: feed.Fine}
+	kinds.Add(feed.KindOf("", "", metric))
+	return kinds.Kinds()
+}
 
 func TestALateChangeHasTheLabelsThatItsSeriesShare(t *testing.T) {
 	limits := testLimits

@@ -253,7 +253,7 @@ func TestBackfillReachesBackToRetention(t *testing.T) {
 	oldest := epoch - 48*hour
 	require.Equal(t, []write.Refusal{{Record: 1, Reason: write.Expired}, {Record: 2, Reason: write.Conflict}}, l.backfill(float("a", oldest, 1), float("a", oldest-1, 2), float("a", oldest, 3)))
 	require.Equal(t, []string{"a@-172800000=1"}, contents(t, l.Machine))
-	require.Equal(t, []changes.Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true}}, l.changes.Since(0))
+	require.Equal(t, []changes.Change{{MinT: oldest, MaxT: oldest, Stamp: epoch, Backfill: true, Shared: labels.FromStrings("__name__", "a"), Kinds: kindsOf("a")}}, l.changes.Since(0))
 }
 
 func TestSeriesLimitSparesStoredSeries(t *testing.T) {
@@ -433,7 +433,7 @@ func TestCachesHearOfABackfillThatRepeatsAWrite(t *testing.T) {
 	l := newLeader(t, testLimits)
 	l.write(float("a", epoch, 1))
 	l.backfill(float("a", epoch, 1))
-	require.Contains(t, l.changes.Since(epoch), changes.Change{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true})
+	require.Contains(t, l.changes.Since(epoch), changes.Change{MinT: epoch, MaxT: epoch, Stamp: epoch, Backfill: true, Shared: labels.FromStrings("__name__", "a"), Kinds: kindsOf("a")})
 }
 
 // The entry's second try finds its first samples stored, and so does not note them.

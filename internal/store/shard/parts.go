@@ -184,7 +184,7 @@ func (lineagePart) load(m *Machine, s *shardpb.State) (err error) {
 	return err
 }
 
-// changesPart has labels of late series. They only spare caches some work, so all of them go together.
+// changesPart has labels of late and backfilled series. They only spare caches some work, so all of them go together.
 type changesPart struct{ outlivesBackups }
 
 func (changesPart) reset(m *Machine)                  { m.changes.Reset(nil, 0) }

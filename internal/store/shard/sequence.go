@@ -30,7 +30,7 @@ func (a *entryWriter) applySequence(s *write.Sequence) (err error) {
 		sum = sumWith(sum, 0, t, math.Float64bits(values[i]))
 	}
 	a.sampleSum, a.records, a.stored = sum, a.records+len(times), a.stored+len(times)
-	a.changes.NoteBackfilled(times)
+	a.changes.NoteBackfilled(a.id, times)
 	return nil
 }
 

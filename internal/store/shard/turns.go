@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
@@ -130,7 +131,8 @@ func (a *entryWriter) takePulses() {
 		}
 		if from, differ := group.Add(sender, times...); differ {
 			changed = append(changed, id)
-			a.changes.Add(changes.Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64}) // A turn may be dated back, as reach allows for.
+			// A turn may be dated back, as reach allows for.
+			a.changes.NoteWhole(changes.Change{MinT: max(from, slices.Min(times)), MaxT: math.MaxInt64, Kinds: feed.KindsOfTenant(p.Tenant)})
 		}
 		g.weigh(group)
 	}

@@ -136,7 +136,7 @@ func TestChangesCoverAllThatASampleOrATurnCanReach(t *testing.T) {
 	late := l.now - 2*minute
 	bucket := write.Record{Labels: samples.AppendKey(nil, labels.FromStrings("__name__", "h", "le", "1")), T: late}
 	require.Empty(t, l.send(senderA, bucket))
-	want := changes.Change{MinT: late - pairs.Hindsight, MaxT: math.MaxInt64, First: late, Last: late, Stamp: l.now, Lateness: 2, Shared: labels.FromStrings("__name__", "h")}
+	want := changes.Change{MinT: late - pairs.Hindsight, MaxT: math.MaxInt64, First: late, Last: late, Stamp: l.now, Lateness: 2, Shared: labels.FromStrings("__name__", "h"), Kinds: kindsOf("h")}
 	require.Equal(t, []changes.Change{want}, l.changesSince(l.now))
 
 	l.wait(second)

@@ -29,6 +29,9 @@ type Cluster struct {
 	Stores  []*Store
 	// Unreplicated, unless it is nil, names a store to which the other stores can send nothing. Query nodes still reach it.
 	Unreplicated atomic.Pointer[string]
+	// Distant has the stores' messages to each other take a moment. Without that, a follower that is asked who leads
+	// hears its leader in the very instant of the question, which is no sign of life, and so each backfill replaces the leaders.
+	Distant atomic.Bool
 
 	flags  settings.Values
 	bucket func(store string) bucket.Options
@@ -138,7 +141,7 @@ func (c *Cluster) start(t *testing.T, name string, l net.Listener, dir string) *
 		if err != nil {
 			return nil, err
 		}
-		return peerConn{conn, address, &c.Unreplicated}, nil
+		return peerConn{conn, address, &c.Unreplicated, &c.Distant}, nil
 	}
 	s := &Store{Folder: dir, peers: peers}
 	now := func() time.Time {
@@ -190,11 +193,15 @@ type peerConn struct {
 	net.Conn
 	to           string
 	unreplicated *atomic.Pointer[string]
+	distant      *atomic.Bool
 }
 
 func (c peerConn) Write(b []byte) (int, error) {
 	if name := c.unreplicated.Load(); name != nil && *name == c.to {
 		return 0, net.ErrClosed
+	}
+	if c.distant.Load() {
+		time.Sleep(time.Microsecond)
 	}
 	return c.Conn.Write(b)
 }

@@ -862,6 +862,7 @@ type Change struct {
 	Shared        []byte                 `protobuf:"bytes,6,opt,name=shared,proto3" json:"shared,omitempty"` // as wire.Encoder.Labels writes them
 	First         int64                  `protobuf:"varint,7,opt,name=first,proto3" json:"first,omitempty"`
 	Last          int64                  `protobuf:"varint,8,opt,name=last,proto3" json:"last,omitempty"`
+	Kinds         []byte                 `protobuf:"bytes,260,opt,name=kinds,proto3" json:"kinds,omitempty"` // a feed.Kinds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -950,6 +951,13 @@ func (x *Change) GetLast() int64 {
 		return x.Last
 	}
 	return 0
+}
+
+func (x *Change) GetKinds() []byte {
+	if x != nil {
+		return x.Kinds
+	}
+	return nil
 }
 
 // A Pin goes from one query node to another, with a task of a query.
@@ -1338,7 +1346,7 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\athrough\x18\x01 \x01(\x03R\athrough\x12\x14\n" +
 	"\x05began\x18\x02 \x01(\x03R\x05began\x12\x14\n" +
 	"\x05ended\x18\x03 \x01(\x03R\x05ended\x12\x14\n" +
-	"\x05since\x18\x04 \x01(\x03R\x05since\"\xc2\x01\n" +
+	"\x05since\x18\x04 \x01(\x03R\x05since\"\xd9\x01\n" +
 	"\x06Change\x12\x13\n" +
 	"\x05min_t\x18\x01 \x01(\x03R\x04minT\x12\x13\n" +
 	"\x05max_t\x18\x02 \x01(\x03R\x04maxT\x12\x14\n" +
@@ -1347,7 +1355,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\blateness\x18\x05 \x01(\rR\blateness\x12\x16\n" +
 	"\x06shared\x18\x06 \x01(\fR\x06shared\x12\x14\n" +
 	"\x05first\x18\a \x01(\x03R\x05first\x12\x12\n" +
-	"\x04last\x18\b \x01(\x03R\x04last\"d\n" +
+	"\x04last\x18\b \x01(\x03R\x04last\x12\x15\n" +
+	"\x05kinds\x18\x84\x02 \x01(\fR\x05kinds\"d\n" +
 	"\x03Pin\x12\x13\n" +
 	"\x05as_of\x18\x01 \x01(\x03R\x04asOf\x12\x14\n" +
 	"\x05least\x18\x02 \x03(\x04R\x05least\x12\x14\n" +

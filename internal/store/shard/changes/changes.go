@@ -4,6 +4,7 @@
 package changes
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -23,6 +24,10 @@ const (
 	backfillCellMillis = 3_600_000
 	// maxChanges is hours of ordinary writing.
 	maxChanges = 2048
+	// These bound the changes that say whose series they are of.
+	maxNamed, maxNamedBytes = 512, 256 << 10
+	// A backfill is kept as up to mostSpans stretches of time, or as many as repeat its names in spanBytes.
+	mostSpans, spanBytes = 64, 8 << 10
 	// maxSharedBytes bounds the labels that one change keeps.
 	maxSharedBytes = 2048
 )
@@ -46,27 +51,50 @@ type Log struct {
 	// These are of the entry being applied, and the applying goroutine's own.
 	pending []Change
 	late    [][]samples.ID // beside the first of pending: the series of each change that is late
+	filled  []samples.ID   // the series of all that are backfills
+	names   Change         // the labels and kinds of those
+	whole   []Change       // these are not merged by cell
 	places  map[int64]int  // in pending, by cell
 	latest  int            // the place of the last sample's change, which is mostly the next one's too
 	bearers bearers
+	kinds   knownKinds
 
 	mu        sync.RWMutex
-	kept      []Change // by Stamp; one for each cell
-	forgotten int64    // the newest stamp among the changes dropped
+	kept      []feed.Change // of writes that were on time, by Stamp; one for each cell
+	named     feed.Named    // all others
+	forgotten int64         // the newest stamp among the changes dropped
 }
 
-// Note records a sample added by the entry being applied.
-func (l *Log) Note(t int64, backfill bool) {
-	if !l.latestCovers(t, 0, backfill) {
-		l.Add(Change{MinT: t, MaxT: t, Backfill: backfill})
+// Note records a sample that the entry being applied has added on time.
+func (l *Log) Note(t int64) {
+	if !l.latestCovers(t, 0, false) {
+		l.add(Change{MinT: t, MaxT: t})
 	}
 }
 
-// Pending returns the changes of the entry being applied.
-func (l *Log) Pending() []Change { return l.pending }
+// NoteBackfill is Note for a backfill.
+func (l *Log) NoteBackfill(t int64, series ...samples.ID) {
+	if !l.latestCovers(t, 0, true) {
+		l.add(Change{MinT: t, MaxT: t, Backfill: true})
+	}
+	if len(series) != 1 || len(l.filled) == 0 || l.filled[len(l.filled)-1] != series[0] {
+		l.filled = append(l.filled, series...)
+	}
+}
 
-// HasLate reports whether some of those are late, and wait for NameLate.
-func (l *Log) HasLate() bool { return len(l.late) > 0 }
+// NoteWhole records a change that has its kinds, and may span any time.
+func (l *Log) NoteWhole(c Change) { l.whole = append(l.whole, c) }
+
+// Pending returns the changes of the entry being applied.
+func (l *Log) Pending() []Change {
+	if len(l.whole) == 0 {
+		return l.pending
+	}
+	return slices.Concat(l.pending, l.whole)
+}
+
+// LacksNames reports whether some of those wait for Name.
+func (l *Log) LacksNames() bool { return len(l.late)+len(l.filled) > 0 }
 
 // latestCovers is mostly true, since the samples of a scrape have one time.
 func (l *Log) latestCovers(t int64, lateness uint8, backfill bool) bool {
@@ -80,7 +108,7 @@ func (l *Log) latestCovers(t int64, lateness uint8, backfill bool) bool {
 // NoteLate is Note for a remote write that is not on time.
 func (l *Log) NoteLate(t int64, lateness uint8, series ...samples.ID) {
 	if !l.latestCovers(t, lateness, false) {
-		l.Add(Change{MinT: t, MaxT: t, Lateness: lateness})
+		l.add(Change{MinT: t, MaxT: t, Lateness: lateness})
 	}
 	for len(l.late) <= l.latest {
 		l.late = append(l.late, nil)
@@ -88,13 +116,29 @@ func (l *Log) NoteLate(t int64, lateness uint8, series ...samples.ID) {
 	l.late[l.latest] = append(l.late[l.latest], series...)
 }
 
-// NameLate sets the labels that the series of each late change share. Until then it has none, and so stands for any series.
-func (l *Log) NameLate(sharedBy func([]samples.ID) labels.Labels) {
+// Names reads the labels of series as they are stored.
+type Names interface {
+	Label(name string) func(samples.ID) string
+	Shared([]samples.ID) labels.Labels
+}
+
+// Name says whose series the late writes and backfills of the entry stamped stamp are of. Until then they stand for any.
+func (l *Log) Name(names Names, stamp int64) {
+	kindOf := KindReader(names)
+	if len(l.filled) > 0 {
+		slices.Sort(l.filled)
+		l.filled = slices.Compact(l.filled)
+		all := feed.Gathering{Detail: feed.Fine}
+		for _, id := range l.filled {
+			all.Add(kindOf(id))
+		}
+		l.names = Change{Shared: unlessLong(names.Shared(l.filled)), Kinds: all.Kinds()}
+	}
 	var lastRead []samples.ID
 	var lastShared labels.Labels
 	read := func(ids []samples.ID) labels.Labels {
 		if !slices.Equal(ids, lastRead) { // A sender that catches up has the same series in many cells.
-			lastRead, lastShared = ids, sharedBy(ids)
+			lastRead, lastShared = ids, names.Shared(ids)
 		}
 		return lastShared
 	}
@@ -102,8 +146,11 @@ func (l *Log) NameLate(sharedBy func([]samples.ID) labels.Labels) {
 		if len(ids) == 0 {
 			continue
 		}
-		// Only the labels that the cell's earlier series share too will be kept. As a rule, these series are known to have those.
-		shared, begun := l.sharedSoFar(l.pending[i].cell())
+		// Only the labels that the burst's earlier series share too will be kept. As a rule, these series are known to have those.
+		c := &l.pending[i]
+		c.Stamp = stamp
+		burst, begun := l.named.Burst(feed.Change(*c))
+		shared := burst.Shared
 		if !begun {
 			shared = read(ids)
 		} else if others := l.bearers.others(shared, ids); len(others) > 0 {
@@ -113,26 +160,19 @@ func (l *Log) NameLate(sharedBy func([]samples.ID) labels.Labels) {
 				shared = common
 			}
 		}
-		if shared.ByteSize() > maxSharedBytes {
-			shared = labels.EmptyLabels()
-		}
-		l.pending[i].Shared = shared
+		c.Shared, c.Kinds = unlessLong(shared), l.kinds.of(ids, kindOf)
 	}
 }
 
-// sharedSoFar returns the labels of a cell's change, if that is one of the latest.
-func (l *Log) sharedSoFar(cell int64) (_ labels.Labels, found bool) {
-	const latest = 32
-	for _, c := range slices.Backward(l.kept[max(len(l.kept)-latest, 0):]) {
-		if c.cell() == cell {
-			return c.Shared, true
-		}
+func unlessLong(shared labels.Labels) labels.Labels {
+	if shared.ByteSize() > maxSharedBytes {
+		return labels.EmptyLabels()
 	}
-	return labels.EmptyLabels(), false
+	return shared
 }
 
-// Add merges a change with the pending one of its cell.
-func (l *Log) Add(added Change) {
+// add merges a change with the pending one of its cell.
+func (l *Log) add(added Change) {
 	if cell := added.cell(); l.latest >= len(l.pending) || l.pending[l.latest].cell() != cell {
 		var known bool
 		if l.latest, known = l.places[cell]; !known {
@@ -147,50 +187,86 @@ func (l *Log) Add(added Change) {
 	c.MinT, c.MaxT = min(c.MinT, added.MinT), max(c.MaxT, added.MaxT)
 }
 
-func (c *Change) Cover(other Change) {
-	c.MinT, c.MaxT = min(c.MinT, other.MinT), max(c.MaxT, other.MaxT)
-	if c.Lateness > 0 {
-		c.Shared = feed.Common(c.Shared, other.Shared)
-	}
-}
-
 // Commit publishes what was noted, as the work of the entry stamped stamp.
 func (l *Log) Commit(stamp int64) {
-	if len(l.pending) == 0 {
+	if len(l.pending)+len(l.whole) == 0 {
 		return
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	var backfills []Change
+	timely := 0
+	for _, c := range l.pending {
+		switch {
+		case c.Backfill:
+			backfills = append(backfills, c)
+		case c.Lateness > 0:
+			l.whole = append(l.whole, c)
+		default:
+			timely++
+		}
+	}
+	for _, c := range append(l.whole, l.spansOf(backfills)...) {
+		c.Stamp = stamp
+		l.named.Add(feed.Change(c))
+	}
+	l.named.Trim(maxNamed, maxNamedBytes)
+
 	// The cells that are written again are mostly the last ones, so the search ends early.
 	from := len(l.kept)
-	for unmet := len(l.pending); from > 0 && unmet > 0; {
+	for unmet := timely; from > 0 && unmet > 0; {
 		from--
-		if place, again := l.places[l.kept[from].cell()]; again {
-			l.pending[place].Cover(l.kept[from])
+		old := l.kept[from]
+		if place, again := l.places[Change(old).cell()]; again {
+			c := &l.pending[place]
+			c.MinT, c.MaxT = min(c.MinT, old.MinT), max(c.MaxT, old.MaxT)
 			unmet--
 		}
 	}
-	others := slices.DeleteFunc(l.kept[from:], func(old Change) bool { _, again := l.places[old.cell()]; return again })
+	others := slices.DeleteFunc(l.kept[from:], func(old feed.Change) bool { _, again := l.places[Change(old).cell()]; return again })
 	l.kept = l.kept[:from+len(others)]
-	for _, change := range l.pending {
-		change.Stamp = stamp
-		l.kept = append(l.kept, change)
-		delete(l.places, change.cell())
+	for _, c := range l.pending {
+		if c.Stamp = stamp; !feed.Change(c).IsNamed() {
+			l.kept = append(l.kept, feed.Change(c))
+		}
+		delete(l.places, c.cell())
 	}
-	l.pending, l.late = l.pending[:0], nil
+	l.pending, l.late, l.filled, l.names, l.whole = l.pending[:0], nil, nil, Change{}, nil
 	if excess := len(l.kept) - maxChanges; excess > 0 {
 		l.forgotten = l.kept[excess-1].Stamp
 		l.kept = slices.Delete(l.kept, 0, excess)
 	}
 }
 
-// ForgetLabels has the changes so far stand for any series, so that no checkpoint keeps the labels of a deleted one.
+// spansOf joins the entry's backfills where they are in neighbouring cells, and across as many of the shortest gaps as it must.
+func (l *Log) spansOf(cells []Change) (spans []Change) {
+	slices.SortFunc(cells, func(a, b Change) int { return cmp.Compare(a.MinT, b.MinT) })
+	gapBefore := func(i int) int64 { return cells[i].MinT/backfillCellMillis - cells[i-1].MaxT/backfillCellMillis }
+	var gaps []int64
+	for i := 1; i < len(cells); i++ {
+		gaps = append(gaps, gapBefore(i))
+	}
+	slices.Sort(gaps)
+	joined := int64(1)
+	if most := min(1+spanBytes/(1+len(l.names.Kinds)+int(l.names.Shared.ByteSize())), mostSpans); len(gaps) >= most {
+		joined = max(joined, gaps[len(gaps)-most])
+	}
+	for i, c := range cells {
+		if i > 0 && gapBefore(i) <= joined {
+			spans[len(spans)-1].MaxT = c.MaxT
+		} else {
+			c.Shared, c.Kinds = l.names.Shared, l.names.Kinds
+			spans = append(spans, c)
+		}
+	}
+	return spans
+}
+
+// ForgetLabels leaves the changes so far only their kinds, so that no checkpoint keeps the labels of a deleted series.
 func (l *Log) ForgetLabels() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for i := range l.kept {
-		l.kept[i].Shared = labels.EmptyLabels()
-	}
+	l.named.Edit(func(c *feed.Change) { c.Shared = labels.EmptyLabels() })
 }
 
 // Since returns the changes made by entries stamped stamp or later.
@@ -198,26 +274,38 @@ func (l *Log) Since(stamp int64) []Change {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	first := sort.Search(len(l.kept), func(i int) bool { return l.kept[i].Stamp >= stamp })
-	changes := slices.Clone(l.kept[first:])
+	var changes []Change
+	for _, c := range feed.MergeByStamp(l.kept[first:], l.named.Since(stamp)) {
+		changes = append(changes, Change(c))
+	}
 	if l.forgotten != 0 && stamp <= l.forgotten {
 		changes = append(changes, Change{MinT: math.MinInt64, MaxT: math.MaxInt64, Stamp: l.forgotten, Backfill: true})
 	}
 	return changes
 }
 
+// Reset takes changes in the order of their stamps.
 func (l *Log) Reset(changes []Change, forgotten int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.pending, l.late, l.places, l.kept, l.forgotten = nil, nil, nil, changes, forgotten
-	l.bearers = bearers{}
+	l.pending, l.late, l.filled, l.names, l.whole, l.places = nil, nil, nil, Change{}, nil, nil
+	l.bearers, l.kinds = bearers{}, knownKinds{}
+	l.kept, l.named, l.forgotten = nil, feed.Named{}, forgotten
+	for _, c := range changes {
+		if c := feed.Change(c); c.IsNamed() {
+			l.named.Put(c)
+		} else {
+			l.kept = append(l.kept, c)
+		}
+	}
 }
 
 // Proto is for the applying goroutine, which needs no lock to read.
 func (l *Log) Proto() *shardpb.ChangeLog {
 	p := &shardpb.ChangeLog{Forgotten: l.forgotten}
-	for _, c := range l.kept {
+	for _, c := range feed.MergeByStamp(l.kept, l.named.Since(math.MinInt64)) {
 		p.Kept = append(p.Kept, &shardpb.Change{
-			MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: LabelsProto(c.Shared),
+			MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint32(c.Lateness), Shared: LabelsProto(c.Shared), Kinds: []byte(c.Kinds),
 		})
 	}
 	return p
@@ -227,6 +315,9 @@ func (l *Log) Set(p *shardpb.ChangeLog) {
 	changes := make([]Change, len(p.GetKept()))
 	for i, c := range p.GetKept() {
 		changes[i] = Change{MinT: c.MinT, MaxT: c.MaxT, Stamp: c.Stamp, Backfill: c.Backfill, Lateness: uint8(c.Lateness), Shared: labelsFromProto(c.Shared)}
+		if kinds := feed.Kinds(c.Kinds); kinds.Valid() {
+			changes[i].Kinds = kinds
+		}
 	}
 	l.Reset(changes, p.GetForgotten())
 }
@@ -244,13 +335,13 @@ func labelsFromProto(p []*shardpb.Label) labels.Labels {
 	return b.Labels()
 }
 
-// NoteBackfilled is Note for each of some ascending times.
-func (l *Log) NoteBackfilled(times []int64) {
+// NoteBackfilled is NoteBackfill for each of a series' ascending times.
+func (l *Log) NoteBackfilled(series samples.ID, times []int64) {
 	cellOf := func(t int64) int64 { return Change{MinT: t, Backfill: true}.cell() }
 	for len(times) > 0 {
 		n := sort.Search(len(times), func(i int) bool { return cellOf(times[i]) != cellOf(times[0]) })
-		l.Note(times[0], true)
-		l.Note(times[n-1], true)
+		l.NoteBackfill(times[0], series)
+		l.NoteBackfill(times[n-1], series)
 		times = times[n:]
 	}
 }

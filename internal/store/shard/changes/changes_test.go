@@ -31,7 +31,11 @@ func TestChangeLogCoversEveryWrite(t *testing.T) {
 		backfill := random.IntN(4) == 0
 		for range 3 {
 			at := stamp - random.Int64N(24*hour)
-			log.Note(at, backfill)
+			if backfill {
+				log.NoteBackfill(at, 0)
+			} else {
+				log.Note(at)
+			}
 			all = append(all, Change{MinT: at, Stamp: stamp, Backfill: backfill})
 		}
 		log.Commit(stamp)
@@ -59,8 +63,8 @@ func TestChangeLogCoversEveryWrite(t *testing.T) {
 func TestLateSenderLeavesTheTimeBetweenAlone(t *testing.T) {
 	var log Log
 	for stamp := epoch; stamp <= epoch+10*minute; stamp += tick {
-		log.Note(stamp, false)
-		log.Note(stamp-20*minute, false)
+		log.Note(stamp)
+		log.Note(stamp - 20*minute)
 		log.Commit(stamp)
 	}
 	var covered int64
@@ -73,12 +77,18 @@ func TestLateSenderLeavesTheTimeBetweenAlone(t *testing.T) {
 func TestWritesAfterAStepDoNotTouchIt(t *testing.T) {
 	var log Log
 	step := epoch / minute * minute
-	log.Note(step, false)
+	log.Note(step)
 	log.Commit(step)
-	log.Note(step+1, false)
+	log.Note(step + 1)
 	log.Commit(step + 1)
 	require.Equal(t, []Change{{MinT: step + 1, MaxT: step + 1, Stamp: step + 1}}, log.Since(step+1))
 }
+
+// sharedBy is the Names of series that have no tenant, job or metric.
+type sharedBy func([]samples.ID) labels.Labels
+
+func (f sharedBy) Shared(ids []samples.ID) labels.Labels { return f(ids) }
+func (sharedBy) Label(string) func(samples.ID) string    { return func(samples.ID) string { return "" } }
 
 func TestLateSeriesAreReadOnlyUntilTheyAreKnownToShareTheLabels(t *testing.T) {
 	const ofRegion, ofTarget = 200, 10
@@ -105,13 +115,13 @@ func TestLateSeriesAreReadOnlyUntilTheyAreKnownToShareTheLabels(t *testing.T) {
 			for _, id := range ids {
 				log.NoteLate(epoch+cell*writeCellMillis, 5, id)
 			}
-			log.NameLate(func(ids []samples.ID) labels.Labels {
+			log.Name(sharedBy(func(ids []samples.ID) labels.Labels {
 				read += len(ids)
 				return common(ids)
-			})
+			}), epoch)
 			log.Commit(epoch)
 			all, written = append(all, ids...), written+len(ids)
-			require.Equal(t, common(all).String(), log.kept[len(log.kept)-1].Shared.String())
+			require.Equal(t, common(all).String(), log.Since(0)[cell].Shared.String())
 		}
 	}
 	require.Less(t, read, written/5)

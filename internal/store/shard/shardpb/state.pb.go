@@ -1627,6 +1627,7 @@ type Change struct {
 	Backfill      bool                   `protobuf:"varint,4,opt,name=backfill,proto3" json:"backfill,omitempty"`
 	Lateness      uint32                 `protobuf:"varint,5,opt,name=lateness,proto3" json:"lateness,omitempty"`
 	Shared        []*Label               `protobuf:"bytes,6,rep,name=shared,proto3" json:"shared,omitempty"`
+	Kinds         []byte                 `protobuf:"bytes,260,opt,name=kinds,proto3" json:"kinds,omitempty"` // a feed.Kinds
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1699,6 +1700,13 @@ func (x *Change) GetLateness() uint32 {
 func (x *Change) GetShared() []*Label {
 	if x != nil {
 		return x.Shared
+	}
+	return nil
+}
+
+func (x *Change) GetKinds() []byte {
+	if x != nil {
+		return x.Kinds
 	}
 	return nil
 }
@@ -2107,14 +2115,15 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"S\n" +
 	"\tChangeLog\x12(\n" +
 	"\x04kept\x18\x01 \x03(\v2\x14.fanout.shard.ChangeR\x04kept\x12\x1c\n" +
-	"\tforgotten\x18\x02 \x01(\x03R\tforgotten\"\xad\x01\n" +
+	"\tforgotten\x18\x02 \x01(\x03R\tforgotten\"\xc4\x01\n" +
 	"\x06Change\x12\x13\n" +
 	"\x05min_t\x18\x01 \x01(\x03R\x04minT\x12\x13\n" +
 	"\x05max_t\x18\x02 \x01(\x03R\x04maxT\x12\x14\n" +
 	"\x05stamp\x18\x03 \x01(\x03R\x05stamp\x12\x1a\n" +
 	"\bbackfill\x18\x04 \x01(\bR\bbackfill\x12\x1a\n" +
 	"\blateness\x18\x05 \x01(\rR\blateness\x12+\n" +
-	"\x06shared\x18\x06 \x03(\v2\x13.fanout.shard.LabelR\x06shared\"1\n" +
+	"\x06shared\x18\x06 \x03(\v2\x13.fanout.shard.LabelR\x06shared\x12\x15\n" +
+	"\x05kinds\x18\x84\x02 \x01(\fR\x05kinds\"1\n" +
 	"\x05Label\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\fR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"e\n" +
