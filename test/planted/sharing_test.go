@@ -19,7 +19,7 @@ var sharingFlaws = map[string]struct {
 	"a review drops what came meanwhile":      {"TestASummaryCoversEverySample", "store/shard", edit{"store/shard/summary.go", "r.found.AddAll(&r.meanwhile)", "_ = r"}},
 	"a summary serves pins before a deletion": {"TestAPinHasOnlyASummaryThatCoversIt", "cluster/feed", edit{"cluster/summary/summary.go", "index < max(s.From, 1)", "index < 1"}},
 	"a summary serves later pins":             {"TestAPinHasOnlyASummaryThatCoversIt", "cluster/feed", edit{"cluster/feed/summaries.go", "h.Applied >= pin.Least &&", ""}},
-	"only shard 0 gives rows without series":  {"TestEveryKindOfReadAsksOnlyTheShardOfItsJob", "query", edit{"query/dispatch/read.go", "f.First = first", "_ = first"}},
+	"only shard 0 gives rows without series":  {"TestEveryKindOfReadAsksOnlyTheShardOfItsJob", "query", edit{"query/dispatch/read.go", "f.First, f.MergesAlike = first,", "_, f.MergesAlike = first,"}},
 
 	"renewals come too late":      {"TestNobodyWaitsForAStandingPanel", "query", edit{"query/standing.go", "lacks > 0 &&", "lacks > 1 &&"}},
 	"renewals cost nothing":       {"TestRenewalsArePaidForByRequests", "query", edit{"query/standing.go", "p.renewals--", "_ = p"}},
