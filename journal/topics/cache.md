@@ -19,6 +19,7 @@
 - [030](../030-let-a-late-gap-repeat.md) Let a late sender's gap repeat, and give each stretch of steps its own basis
 - [208](../208-compress-points-by-packing-nibbles.md) Spell floats by one exact multiplication, and compress points by packing nibbles
 - [018](../018-huffman-only-responses.md) Write JSON from dense rows, and compress it with Huffman codes alone
+- [1260](../1260-say-whose-series-a-change-is-of.md) Say whose series a change is of
 
 ## Measurements, audits and attempts
 

@@ -16,3 +16,4 @@
 - [415](../415-import-by-turns.md) An import takes turns for each target
 - [348](../348-page-long-lists-in-the-browser.md) Load a list whole, and search and page it in the browser
 - [902](../902-the-charts-budgets-follow-the-shards.md) The chart's disruption budgets follow the shards
+- [1211](../1211-leave-out-the-time-of-a-relabelled-series.md) Leave out the time of a relabelled series

@@ -2,6 +2,8 @@
 
 These were mended, ended with the design that had them, or proved to be limits that the manual states.
 
+- [no id](../bug-a-failing-split-takes-a-sound-store-for-a-lost-one.md) A failing split took a sound store for a lost one
+- [no id](../bug-only-if-passes-an-unfinished-restore.md) only-if: `restore --only-if` exits with 0 beside an unfinished restore
 - [A7](../bug-A7-a-lone-replica-answers-for-30-s.md) After 30 s a lone replica answers only for what it has sealed
 - [AD1](../bug-AD1-a-deletion-refuses-other-new-series.md) With windows, a deletion gives 503 to writes of other new series
 - [AE1](../bug-AE1-one-moving-lead-fails-a-round-of-endings.md) One moving lead fails a whole round of endings
@@ -161,6 +163,7 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [PA4](../bug-PA4-a-new-standby-takes-a-returning-alert.md) A new standby took an alert that fired again
 - [PA5](../bug-PA5-a-shorter-late-window-seals-what-is-set-aside.md) A shorter late window sealed HA samples that were set aside
 - [PA6](../bug-PA6-a-relay-joins-two-sites-rules.md) A relay makes one target of two sites' rules
+- [PB2b](../bug-PB2b-guard-takes-401-for-silence.md) PB2b: The chart's guard takes a 401 for silence
 - [PG1](../bug-PG1-the-page-misleads.md) The page misled in five small ways
 - [PR1](../bug-PR1-a-slow-stretch-hid-a-standby.md) A slow leader's stretch hid a standby's last samples
 - [PS1](../bug-PS1-many-sites-stalled-a-shard.md) HA pairs of many sites stalled a shard
@@ -229,6 +232,10 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [RU14](../bug-RU14-a-shorter-interval-pages-for-the-past.md) Shortening an interval evaluated the past
 - [RV7](../bug-RV7-one-of-two-groups-goes-first.md) After a hole, one of two groups that read each other finds no result of the other
 - [RX5](../bug-RX5-rules-wait-out-a-correction-backwards.md) Alerts go on after a correction of the clocks backwards
+- [SE4](../bug-SE4-a-new-ha-rule-misses-the-cache.md) A change of the HA rule, or an undeclared one of the evaluator, leaves old answers in use
+- [SE10](../bug-SE10-restoring-shard-0-takes-settings-back.md) Restoring shard 0 takes the local retention back
+- [SE11](../bug-SE11-an-export-lacks-hidden-hours.md) an export lacks hidden hours silently
+- [SE12](../bug-SE12-UL6-deleted-samples-return-where-the-seal-trails.md) deleted samples returned on a shard whose seal trailed
 - [SG1](../bug-SG1-bytes-depend-on-fma.md) `exp` and `^` gave other bytes on amd64 without FMA
 - [SG2](../bug-SG2-resent-backfill.md) A large backfill cannot be finished by a resend
 - [SG3](../bug-SG3-a-purge-stops-after-a-full-disk.md) A purge that met a full disk does not go on
@@ -265,6 +272,7 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [TN14](../bug-TN14-pages-of-rules-never-end.md) Pages of `/api/v1/rules` for several tenants never ended
 - [TN15](../bug-TN15-exemplars-of-a-kept-series.md) A deletion dropped the exemplars of a series that it left alone
 - [U3](../bug-U3-an-otlp-request-passed-the-memory-limit.md) An OTLP request took a node past its memory limit (not seen again)
+- [UL5](../bug-UL5-a-shard-goes-back-unnoticed.md) a series can count twice after a shard has gone back unnoticed (open)
 - [UP1](../bug-UP1-restore-ends-the-day-of-grace.md) A restored shard 0 deleted history by the backup's retention
 - [UP2](../bug-UP2-backfill-after-a-parents-restore.md) Backfills failed after a parent was restored beside its child
 - [UP3](../bug-UP3-restore-lowers-the-cluster-version.md) A restore left part of a cluster at an earlier cluster version
@@ -281,6 +289,10 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [UW4](../bug-UW4-a-restored-first-shard-shows-deleted-hours.md) A restored shard 0 shows hours that the others have deleted
 - [UW5](../bug-UW5-a-purge-leaves-an-older-targets-label.md) A purge leaves a label of an HA target that began under 0.2.0
 - [UW6](../bug-UW6-a-runbook-left-out-a-step.md) The runbook for three lost disks left out a step
+- [UX2](../bug-UX2-an-import-doubles-relabelled-series.md) an import doubles relabelled series
+- [UX3](../bug-UX3-an-import-hides-what-expired.md) an import hides what expired
+- [UX5](../bug-UX5-an-ha-pair-spends-the-rate-twice.md) an HA pair spends its tenant's rate twice
+- [UX6](../bug-UX6-a-store-without-the-bucket-looks-healthy.md) a store without the bucket looks healthy
 - [VF1](../bug-VF1-a-deleted-alert-fires-beside-an-old-bad-file.md) A deleted alert went on firing beside a file that was bad already
 - [VF2](../bug-VF2-a-replaced-node-keeps-groups-that-its-successor-lacks.md) A replaced query node went on with each group that its successor lacked
 - [VF3](../bug-VF3-a-marker-takes-a-backlogs-time.md) A sweep's marker took the time of a backlog's sample, which was refused
@@ -308,7 +320,81 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [WT1](../bug-WT1-a-raise-in-an-unfinished-upgrade.md) In an unfinished upgrade, a raise after a restore showed only some shards
 - [WT2](../bug-WT2-a-raise-beside-an-empty-first-shard.md) A raise showed shards that were restored with an empty shard 0
 - [WT3](../bug-WT3-a-raise-while-the-first-shard-elects.md) A raise went unchecked while shard 0 had no leader
+- [XA1](../bug-XA1-one-node-ends-the-wait-for-all.md) One node's timer ends the wait for senders on all nodes, and too early
+- [XA2](../bug-XA2-rules-do-not-wait-for-a-refused-sender.md) Rules do not wait for a sender that got 503
+- [XA4](../bug-XA4-a-file-that-is-put-back-records-wrong-values.md) A file that is put back records wrong values
+- [XA6](../bug-XA6-a-light-alert-queues-behind-late-groups.md) A light alert queues behind late groups for good
+- [XA7](../bug-XA7-one-bad-link-stops-rules.md) One bad link stops a node's rules
+- [XA8](../bug-XA8-an-evaluation-at-the-seal-is-stored-in-part.md) An evaluation at the edge of the seal is stored in part
+- [XC1](../bug-XC1-naming-the-tenant-cuts-its-retention.md) Naming the cluster's tenant cuts its retention
+- [XC2](../bug-XC2-a-shard-without-objects-marks-the-wrong-bucket.md) a shard without objects marks the wrong bucket
+- [XC3](../bug-XC3-a-restored-twin-deletes-live-days.md) a restored twin deletes the running cluster's days
+- [XC5](../bug-XC5-a-silent-bucket-holds-up-recent-reads.md) a silent bucket holds up recent reads
+- [XC7](../bug-XC7-an-export-starts-over-after-a-split.md) an export starts over after a split
+- [XC8](../bug-XC8-expired-series-keep-exemplars.md) Expired series keep their exemplars
+- [XC9](../bug-XC9-a-failing-bucket-stalls-a-group.md) A failing bucket delays a group's other alerts
+- [XG1](../bug-XG1-a-tenants-error-shows-the-buckets-keys.md) a tenant's error shows the bucket's keys
+- [XG2](../bug-XG2-a-missing-key-ends-a-retention.md) A half-written, rolled-back or misspelt file silently ends a retention
+- [XG3](../bug-XG3-an-empty-file-on-a-new-folder.md) A node without a saved copy takes an empty file
+- [XG4](../bug-XG4-a-restart-takes-a-refused-file.md) A restart puts a refused file in force
+- [XG5](../bug-XG5-nodes-without-a-file-agree.md) One node's file ends a retention
+- [XG6](../bug-XG6-exposed-up-takes-backfills.md) The image's default lets anybody replace sealed HA history
+- [XG7](../bug-XG7-a-failed-copy-is-never-retried.md) A failed copy of the overrides is never retried
+- [XG8](../bug-XG8-a-cut-briefly-hides-a-tenants-history.md) Cutting the cluster's retention briefly hides a tenant's history
+- [XG9](../bug-XG9-anybody-can-finish-an-upgrade.md) Anybody can finish an upgrade
+- [XG10](../bug-XG10-a-change-in-a-fault-is-not-logged.md) A change of the settings during a fault is not logged
+- [XG11](../bug-XG11-revoked-token-passes.md) A revoked token passes on an idle node
+- [XK1](../bug-XK1-XK6-UL1-a-woken-machine-finds-a-peer-that-cannot-tell.md) a replaced machine found a peer that had not met its successor
+- [XK2](../bug-XK2-followers-drop-each-others-pre-votes.md) one dead leader stopped a moving shard
+- [XK3](../bug-XK3-a-restart-just-before-a-demotion.md) a restart just before a demotion stopped the shard
+- [XK4](../bug-XK4-a-restart-puts-off-a-demotion.md) a restart put off a dead store's demotion
+- [XK5](../bug-XK5-UL18-a-replaced-machine-stops-its-successor.md) a replaced machine that started stopped its successor
 - [XL1](../bug-XL1-a-slow-deletion-keeps-undated-exemplars.md) A slow deletion kept the exemplars from before an upgrade's finish
 - [XL2](../bug-XL2-a-target-that-ends-in-a-handback.md) A target that ends in a handback's gap is hidden before its last stored scrape
 - [XL3](../bug-XL3-a-replaced-state-counts-twice-in-a-handback.md) In a handback of a vmagent pair, a replaced state counts twice
 - [XL4](../bug-XL4-a-raise-while-restored-stores-are-stopped.md) A raise of retention while the restored stores are stopped goes unchecked
+- [XM1](../bug-XM1-a-change-expires-everybodys-panels.md) one series' backfill or deletion expired everybody's panels
+- [XM5](../bug-XM5-exemplars-of-many-tenants-stall-writes.md) The exemplars of many tenants stalled all writes
+- [XN1](../bug-XN1-many-ha-senders-get-413.md) an exporter with many values of `cluster` gets whole batches 413
+- [XO2](../bug-XO2-relabelling-merges-and-refuses-by-one-nodes-memory.md) Relabelling merged and refused series by one query node's memory
+- [XO3](../bug-XO3-copied-relabelling-rules-drop-everything.md) Copied relabelling rules dropped everything
+- [XO8](../bug-XO8-XO9-thanoss-storage-class-and-variables.md) Thanos's storage class stops uploads, and its variables are taken literally
+- [XO10](../bug-XO10-an-export-fails-on-dotted-labels.md) an export or an import fails on dotted labels
+- [XO11](../bug-XO11-five-faults-around-the-overrides.md) Five faults around the overrides and the API for cardinality
+- [XP1](../bug-XP1-the-finish-hides-imported-history.md) `--finish` hid imported history
+- [XP2](../bug-XP2-a-restore-doubles-an-edited-rule.md) A restore of some shards doubles an edited rule's results
+- [XP3](../bug-XP3-the-finish-drops-exemplars.md) `--finish` dropped exemplars
+- [XP4](../bug-XP4-the-finish-fails-beside-a-healthy-pair.md) `--finish` failed beside a healthy pair
+- [XP5](../bug-XP5-a-stopped-query-node-keeps-restored-stores-back.md) After a restore from before an upgrade, one stopped node stopped HA writes
+- [XQ1](../bug-XQ1-the-planner-mistakes-a-replica-label.md) The planner takes a matcher of a replica label for a filter
+- [XR1](../bug-XR1-acknowledged-exemplars-are-dropped.md) with windows, acknowledged exemplars are dropped
+- [XR2](../bug-XR2-a-tenants-limit-refuses-active-series.md) a tenant's limit refuses active series
+- [XR3](../bug-XR3-without-shard-0-a-limit-gives-400.md) while shard 0 has no leader, a limit gives 400 for 503
+- [XR4](../bug-XR4-a-limit-refuses-a-narrow-job.md) a limit refuses a job while most of the cluster is empty
+- [XS1](../bug-XS1-a-handed-off-write-gets-400.md) a valid write that was handed off gets 400
+- [XT1](../bug-XT1-a-large-bound-counts-twice.md) A pair of Prometheus 2 and 3 doubles large bounds
+- [XT7](../bug-XT7-a-deletion-leaves-part-of-a-family.md) A deletion leaves a series' stand-ins and other spellings
+- [XT9](../bug-XT9-stand-ins-pass-the-limits.md) Stand-ins pass the limits on series
+- [XT10](../bug-XT10-look-ups-lose-series-after-rollouts.md) Look-ups lack live series after two rollouts
+- [XW1](../bug-XW1-XW7-tombstones-stop-a-restore.md) tombstones stopped a restore
+- [XW8](../bug-XW8-a-running-node-cannot-write-a-job-that-has-a-window.md) without shard 0, a running node cannot write a job that has a window
+- [XZ1](../bug-XZ1-a-second-export-removes-the-only-copy.md) a second export removes the only copy
+- [XZ3](../bug-XZ3-an-import-puts-one-tenants-folder-into-another.md) an import puts one tenant's folder into another
+- [XZ5](../bug-XZ5-one-wrong-clock-ends-the-delete-delay.md) one wrong clock ends the delete delay
+- [XZ8](../bug-XZ8-markers-are-dated-back-past-readers.md) A removed group's stale markers are dated back past its readers
+- [XZ9](../bug-XZ9-an-export-omits-samples-before-1970.md) an export omits samples before 1970
+- [XZ10](../bug-XZ10-a-new-files-alerts-run-before-their-records.md) A new file's alerts run before the rules that they read
+- [YL1](../bug-YL1-settings-ignores-the-tenant-variable.md) `fanout settings` ignores `$FANOUT_TENANT`, and cuts every tenant's retention
+- [YL2](../bug-YL2-an-export-writes-both-senders.md) a plain export writes both senders of an HA pair
+- [YL3](../bug-YL3-deleting-the-standby-deletes-the-leader.md) Deleting the standby's copies deletes the leader's
+- [YL4](../bug-YL4-an-export-of-a-sender-loses-its-label.md) an export of one sender loses its label
+- [YL5](../bug-YL5-a-filter-loses-sight-of-a-pair.md) A filter stops keeping its series once its label becomes a replica label
+- [YL6](../bug-YL6-an-import-skips-a-link-that-leads-nowhere.md) an import skips a link that leads nowhere
+- [YL7](../bug-YL7-what-relabelling-left-behind.md) Exemplars, metadata and a third rival got past relabelling
+- [YL9](../bug-YL9-a-tenant-sees-anothers-filter.md) A tenant is shown the duration of another tenant's filter
+- [YL10](../bug-YL10-another-user-cannot-read-an-export.md) a Prometheus of another user starts empty on an export
+- [YL12](../bug-YL12-an-import-divides-by-an-external-label.md) an import from the standby mixes its samples into the leader's
+- [YL14](../bug-YL14-a-build-refuses-the-folders-of-version-4.md) A build refused the folders and nodes of version 4
+- [YN1](../bug-YN1-holds-pass-the-memory-limit.md) The holds on relabelled series took stores past their memory limit
+- [YR2](../bug-YR2-status-passes-beside-a-cut-off-store.md) `fanout status` passed for 5 s beside a store that had lost both peers
+- [YR3](../bug-YR3-a-backlog-of-relabelled-series-is-refused.md) A backlog of relabelled series was refused

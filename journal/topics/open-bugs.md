@@ -59,5 +59,10 @@
 - [RR1](../bug-RR1-a-nodes-own-rule-file-waits-for-ever.md) A node's own rule file waited for ever (partly open)
 - [RR2](../bug-RR2-bad-releases-in-a-row.md) A rule stopped or ran twice after bad releases in a row (partly open)
 - [S20](../bug-S20-a-store-that-lies.md) A store that lies is believed
+- [SE2](../bug-SE2-a-successor-overtakes-the-marker.md) A relabelled successor's samples are refused if they overtake the marker (open in part)
 - [T10](../bug-T10-reads-beside-a-full-machine-are-slow.md) Reads beside a full machine are slow on some seeds
 - [TX5](../bug-TX5-a-very-slow-disk-beside-a-dead-store.md) A very slow disk beside a dead store kept changing the leader (mended in part)
+- [UL2](../bug-UL2-dropped-writes-of-unknown-series.md) dropped writes of series that a copy cannot name are only counted (open)
+- [XA5](../bug-XA5-alerts-use-up-the-keys-of-placement.md) Alerts use up the keys of placement (partly fixed)
+- [XC6](../bug-XC6-a-failing-bucket-keeps-restored-shards-down.md) a failing bucket keeps restored shards down
+- [YN2](../bug-YN2-relabelling-merges-different-senders.md) Relabelling merges the series of different HA senders (open)

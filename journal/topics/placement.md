@@ -20,6 +20,7 @@
 - [1021](../1021-flat-cost-and-no-naps.md) A small query's cost on 21 to 1,200 stores, and the end of naps
 - [933](../933-catch-up-only-with-a-querys-shards.md) In a large cluster, catch up only with the shards that a query matches
 - [290](../290-skip-shards-by-a-census.md) Skip the shards that a cached census shows to be empty
+- [1221](../1221-stretch-a-limit-by-what-windows-have-added.md) stretch a limit by what windows have added
 
 ## Measurements, audits and attempts
 

@@ -19,6 +19,7 @@
 - [092](../092-let-the-log-join-before-the-samples.md) Copy entries one way and files one way, and let one of two voters join before its samples arrive
 - [204](../204-skip-terms-after-a-full-restart.md) Skip at least 16 terms after a full restart
 - [039](../039-search-every-placement-of-faults.md) Search every placement of a few faults, over the real core
+- [1230](../1230-stores-compare-whom-they-have-met.md) Stores compare whom they have met
 
 ## Replaced, wholly or in the main
 

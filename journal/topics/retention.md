@@ -15,6 +15,8 @@
 - [900](../900-export.md) `fanout export` writes blocks from remote read
 - [751](../751-an-admin-port-on-loopback.md) Change settings at a port on loopback, and at no open address by default
 - [1040](../1040-shards-ask-for-the-settings-at-once.md) Shards ask for the settings at once, and not in turn
+- [1200](../1200-only-a-stated-wish-shortens-a-retention.md) Only a stated wish shortens a retention
+- [1210](../1210-prove-whose-the-bucket-and-its-objects-are.md) Prove whose the bucket and its objects are
 
 ## Replaced, wholly or in the main
 

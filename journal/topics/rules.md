@@ -22,6 +22,7 @@
 - [752](../752-shorten-the-default-offset-near-the-lookback.md) Shorten the default offset for intervals near the lookback
 - [754](../754-run-rules-at-the-senders-time.md) Run rules at the senders' time while all dispute the clocks
 - [288](../288-keep-loaded-rule-groups-in-the-first-shard.md) Keep loaded rule groups in the first shard
+- [1240](../1240-end-the-wait-for-senders-on-evidence.md) End the wait for senders on evidence
 
 ## Replaced, wholly or in the main
 

@@ -25,6 +25,8 @@
 - [357](../357-hand-writes-off-from-a-starved-query-node.md) Hand writes off from a query node that is short of cores
 - [910](../910-take-turns-at-a-query-nodes-cores.md) Take turns at a query node's cores
 - [102](../102-bound-what-one-write-can-cost.md) Keep out-of-order samples in a B-tree, and count a large write before keeping it
+- [1190](../1190-let-a-series-have-tenures.md) Let a relabelled series have tenures, and keep the incumbent
+- [1220](../1220-a-final-refusal-needs-proof.md) a final refusal needs proof
 
 ## Measurements, audits and attempts
 
