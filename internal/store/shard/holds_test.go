@@ -258,7 +258,7 @@ func TestKnownRelabellingMergesNoSeriesOfDifferentSenders(t *testing.T) {
 	l := newLeaderAt(t, version.V5)
 	refused := 0
 	for at := int64(0); at < 300; at += 15 {
-		for _, texts := range []string{"h1", "H2"} {
+		for _, texts := range []string{"h1", "H0"} {
 			_, refusals := l.sendRelabelled(at, texts)
 			refused += len(refusals)
 		}
