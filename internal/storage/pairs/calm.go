@@ -66,7 +66,7 @@ func calmBefore(copies []Copy, turns Turns, kind Kind, t int64) (start int64, is
 		return 0, false
 	}
 	t = leader.T[end-1]
-	start = min(leader.T[end-leaderSamples], t-3*Patience)
+	start = min(leader.T[end-leaderSamples], t-3*Patience) - catchUp
 	// isGhost remembers a gap for a lookback. And once the lead has passed, the length of the old leader's run counts, up to the longest wait.
 	if kind == Result || until <= t+patience(lookback) {
 		start -= patience(lookback)

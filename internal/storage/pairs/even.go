@@ -8,7 +8,7 @@ type Stretch struct {
 }
 
 // Lead returns how long before a window a Stretch with some MaxGap must begin, for Alone to hold.
-func Lead(maxGap int64) int64 { return 2*maxGap + Spacing }
+func Lead(maxGap int64) int64 { return 2*maxGap + catchUp }
 
 // Alone reports whether the merged series has just the samples of s in [mint, maxt], so that no other copy need be read.
 //

@@ -9,6 +9,7 @@ type hold struct {
 	from int64
 	*reader
 	byMarker bool // it begins because the reader's marker ends the series
+	hasDied  bool // the reader's sender has been dead since its last event, and may have missed the series' end
 }
 
 // findHolds looks at the series at each event, at each turn that can matter, and when a marker has waited long enough.
@@ -88,7 +89,7 @@ func (m *Merger) take(t int64) {
 func (m *Merger) interruptBehind(r *reader, place int) {
 	isDown := m.kind == Up && r.last.zero && r != &m.plain
 	for i := range m.readers {
-		if o := &m.readers[i]; o.place > place && !(isDown && !o.last.ends && !o.last.zero) {
+		if o := &m.readers[i]; o.place > place && !(isDown && o.last.isUp()) {
 			o.interrupt()
 		}
 	}
@@ -103,8 +104,12 @@ func (m *Merger) contenders(t int64) []*reader {
 		}
 	}
 	f := m.front
-	if f == nil || t >= f.last.T+lookback {
-		return m.order
+	if f == nil || t >= f.last.T+lookback { // Nor does it hide the marker of a slow series.
+		i := slices.IndexFunc(m.order, func(r *reader) bool { return r.last.T == t })
+		if i < 0 {
+			return m.order
+		}
+		f = m.order[i]
 	}
 	return m.order[slices.IndexFunc(m.order, func(r *reader) bool { return r == f || f.begun > 0 && r.Group == f.Group }):]
 }
@@ -131,6 +136,11 @@ func (m *Merger) look(t int64) (again int64) {
 	}
 	again = latest
 	for i, r := range order {
+		// A failed scrape does not show between the slow ones that another sender has made.
+		if m.kind == Up && h.last.zero && h.last.T == t && h.reader != plain && r.since != earliest && t-r.last.T < memory && r.last.isUp() && m.isSlow(r, order[:i], t) {
+			h = hold{from: t, reader: r}
+			continue
+		}
 		if r.since == earliest || r == h.reader || t >= r.last.T+lookback || r.last.ends && r.last.T < h.last.T {
 			continue
 		}
@@ -150,12 +160,14 @@ func (m *Merger) look(t int64) (again int64) {
 		case r.last.ends && r.step == 0 && h.step == 0 && holderShows && h.reader != plain: // Neither copy tells when a sample is due.
 		case r.last.ends && (hasLasted || r.overdue || holderShows && t >= overdue):
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
+		case r.last.ends && r.last.T == t && h.reader != plain && m.isSlow(r, order[:i], t):
+			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.ends && holderShows:
 			again = min(again, overdue)
 		case r.last.ends:
 		case r.last.T == t && t >= r.since+wait && !(m.kind == Result && r.isGhost(order[:i])):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
-		case r.last.T == t && m.isSlow(r, order[:i]):
+		case r.last.T == t && m.isSlow(r, order[:i], t):
 			r.lasted, h = t, hold{from: t, reader: r}
 		case hasLasted:
 			h = hold{from: t, reader: r}
@@ -206,6 +218,7 @@ func (r *reader) isGhost(ahead []*reader) bool {
 
 // hand replaces the holds from h's start on.
 func (m *Merger) hand(h hold) {
+	h.hasDied = h.died
 	for len(m.holds) > 0 && m.holds[len(m.holds)-1].from >= h.from {
 		m.holds = m.holds[:len(m.holds)-1]
 	}

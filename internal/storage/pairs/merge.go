@@ -35,6 +35,7 @@ type Merger struct {
 
 	known   int64 // the copies have all their samples from this time on
 	kind    Kind
+	copies  []Copy
 	plain   reader   // the samples without a sender
 	readers []reader // by group and sender
 	order   []*reader
@@ -48,7 +49,7 @@ type Merger struct {
 // copies are in any order, and have all their samples in [mint-Foresight, maxt+Hindsight]. They are those whose Shown labels are
 // the series', the series without a sender if there is one, and with StandIn set, those of its rivals.
 func (m *Merger) Merge(dst []Pick, copies []Copy, kind Kind, mint, maxt int64) []Pick {
-	m.kind, m.known = kind, max(mint, earliest)-Foresight
+	m.copies, m.kind, m.known = copies, kind, max(mint, earliest)-Foresight
 	from, to := needed(copies, kind, mint, maxt)
 	m.gather(copies, from, to)
 	m.findHolds()
@@ -94,16 +95,20 @@ func (m *Merger) readerOf(group Group, sender Sender, turns Turns) *reader {
 // pick follows the holds.
 func (m *Merger) pick(dst []Pick, mint, maxt int64) []Pick {
 	shown, newest := nothing, hold{from: earliest} // newest has the time and the sender of the last sample that was taken
-	show := func(e event, r *reader) {
+	var before []event                             // that sender's trail
+	// A trail has the events of a hold up to e, and two before it. Thinning leaves those.
+	show := func(e event, r *reader, trail []event) {
 		if !e.ends {
-			if newest.reader != r && r != &m.plain && e.T-newest.from < Spacing {
+			if newest.reader != r && r != &m.plain && (e.T-newest.from < Spacing || e.T-newest.from <= catchUp && m.fallsFalsely(before, trail)) {
 				return
 			}
-			newest = hold{from: e.T, reader: r}
+			newest, before = hold{from: e.T, reader: r}, trail
 		}
-		e.ends = e.ends || e.Copy == Made
-		if e.ends && !shown.shows(e.T) && r != &m.plain {
-			return
+		// A marker that was sent always shows, since a query may look back further than the rule does.
+		if e.Copy == Made {
+			if e.ends = true; !shown.shows(e.T) {
+				return
+			}
 		}
 		shown = e
 		if mint <= e.T && e.T <= maxt {
@@ -117,20 +122,45 @@ func (m *Merger) pick(dst []Pick, mint, maxt int64) []Pick {
 		}
 		n, _ := slices.BinarySearchFunc(h.events, h.from, func(e event, t int64) int { return cmp.Compare(e.T, t) })
 		if end := h.end(n); end < min(until, h.timeOf(n)) {
-			show(event{Pick: Pick{T: end, Copy: Made}, ends: true}, h.reader)
+			show(event{Pick: Pick{T: end, Copy: Made}, ends: true}, h.reader, nil)
 		}
-		for ; h.timeOf(n) < until; n++ {
-			show(h.events[n], h.reader)
+		for first := max(n-2, 0); h.timeOf(n) < until; n++ {
+			show(h.events[n], h.reader, h.events[first:n+1])
 		}
 	}
 	return dst
+}
+
+// fallsFalsely reports whether one sender's trail ends lower than another's, though both may be a counter's: in their last
+// catchUp, one has risen and neither has fallen. A rule's result has a value that is older than its time, and a sender's clock may be wrong.
+// A true reset falls in every copy.
+func (m *Merger) fallsFalsely(before, after []event) bool {
+	valueOf := func(e event) float64 { return m.copies[e.Copy].V[e.Index] }
+	old, e, rises := before[len(before)-1], after[len(after)-1], false
+	if m.kind == Up || old.Copy == Made || e.Copy == Made || !(valueOf(e) < valueOf(old)) {
+		return false
+	}
+	for _, trail := range [...][]event{before, after} {
+		last := trail[len(trail)-1]
+		for i, next := len(trail)-2, valueOf(last); i >= 0 && last.T-trail[i].T <= catchUp; i-- {
+			if trail[i].ends || trail[i].Copy == Made {
+				continue
+			}
+			v := valueOf(trail[i])
+			if v > next {
+				return false
+			}
+			rises, next = rises || v < next, v
+		}
+	}
+	return rises
 }
 
 // end returns when a series ends that the holder lacks at the hold's start, or latest. The holder has n events before that start.
 // It is the time of the holder's next scrape, as far as its copy tells, since that is when the series' successor shows.
 func (h hold) end(n int) int64 {
 	switch {
-	case n > 0 && h.events[n-1].shows(h.from):
+	case n > 0 && h.events[n-1].shows(h.from) && !h.hasDied:
 		return latest
 	case n < 2 || h.byMarker:
 		return h.from

@@ -58,6 +58,33 @@ func draw(seed uint64) *drawing {
 	return d
 }
 
+// drawCounter gives the senders' samples the values of a counter that each reads late, and that is now and then reset.
+func (d *drawing) drawCounter() {
+	period := 10*d.interval + d.Int64N(d.length)
+	for i, source := range d.sources() {
+		lag, refresh := d.Int64N(150*second), 1+d.Int64N(2)*d.Int64N(90*second)
+		for n, s := range d.copies[source] {
+			if !s.Ends() {
+				d.copies[source][n].V = float64((s.T+period-lag)/refresh*refresh%period) + float64(1+i)/8
+			}
+		}
+	}
+}
+
+// forCounters is forDrawings, and then runs the test on each drawing as a counter. prepare comes first, and may be nil.
+func forCounters(t *testing.T, prepare func(*drawing), test func(t *testing.T, d *drawing)) {
+	forDrawings(t, func(t *testing.T, d *drawing) {
+		if prepare != nil {
+			prepare(d)
+		}
+		counter := *d
+		counter.copies = d.within(math.MinInt64, math.MaxInt64)
+		test(t, d)
+		counter.drawCounter()
+		test(t, &counter)
+	})
+}
+
 func (d *drawing) add(source pairs.Source) {
 	var pulses []int64
 	has, calm, stride, elsewhere := true, 3+d.IntN(30), []int64{second, 5 * second, 20 * second, d.interval}[d.IntN(4)], false
@@ -71,7 +98,7 @@ func (d *drawing) add(source pairs.Source) {
 		if has && d.IntN(20) > 0 {
 			d.copies[source] = append(d.copies[source], pairstest.Sample{T: t, V: float64(min(d.IntN(3), 1)) * d.Float64(), Elsewhere: elsewhere})
 		} else if had && d.IntN(4) > 0 {
-			d.copies[source] = append(d.copies[source], pairstest.Marker(t))
+			d.copies[source] = append(d.copies[source], pairstest.Sample{T: t, V: pairstest.Marker(t).V, Elsewhere: elsewhere})
 		}
 		for at := t; at < t+d.interval; at += stride {
 			pulses = append(pulses, pairs.Pulse(at))
@@ -117,7 +144,7 @@ func requireSame(t *testing.T, want, got pairstest.History) {
 // Any window reads as in the model, from only the samples and pulses within its bounds.
 func TestMergeEqualsTheModel(t *testing.T) {
 	var merger pairs.Merger
-	forDrawings(t, func(t *testing.T, d *drawing) {
+	forCounters(t, nil, func(t *testing.T, d *drawing) {
 		turns := d.turnsBy(d.length * 2)
 		want := pairstest.View(d.copies, d.kind, turns)
 		requireSame(t, want, pairstest.Merge(&merger, d.copies, d.kind, turns, math.MinInt64, math.MaxInt64))
@@ -194,7 +221,7 @@ func TestAnEvenLeaderReadsAsItSent(t *testing.T) {
 }
 
 func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
-	forDrawings(t, func(t *testing.T, d *drawing) {
+	forCounters(t, nil, func(t *testing.T, d *drawing) {
 		maps.DeleteFunc(d.copies, func(s pairs.Source, _ pairstest.History) bool { return s.Group != 1 })
 		turns := d.turnsBy(d.length * 2)
 		for range 50 {
@@ -227,8 +254,8 @@ func TestAStretchThatIsAloneReadsAsItIs(t *testing.T) {
 func TestAQuickMergeEqualsTheModel(t *testing.T) {
 	var merger pairs.Merger
 	told := 0
-	t.Cleanup(func() { require.Greater(t, told, 10*int(*seeds), "it gives up too often for this to be a test") })
-	forDrawings(t, func(t *testing.T, d *drawing) {
+	t.Cleanup(func() { require.Greater(t, told, 20*int(*seeds), "it gives up too often for this to be a test") })
+	forCounters(t, nil, func(t *testing.T, d *drawing) {
 		turns := d.turnsBy(d.length * 2)
 		want := pairstest.View(d.copies, d.kind, turns)
 		for i := range 400 {
@@ -247,7 +274,7 @@ func TestAQuickMergeEqualsTheModel(t *testing.T) {
 
 // Caches rest on this. Some samples from a time on are held back, a window is read, and then they come.
 func TestLaterSamplesChangeNothingThatAMergeCallsSettled(t *testing.T) {
-	forDrawings(t, func(t *testing.T, d *drawing) {
+	forCounters(t, nil, func(t *testing.T, d *drawing) {
 		turns := d.turnsBy(d.length * 2)
 		after := pairstest.View(d.copies, d.kind, turns)
 		for range 100 {
@@ -314,11 +341,14 @@ func TestAWindowAfterACalmReadsAsInTheModel(t *testing.T) {
 			}
 		}
 		turns := d.turnsBy(d.length * 2)
-		want := pairstest.View(d.copies, d.kind, turns)
-		for range 20 {
-			mint := from - 5*d.interval + d.Int64N(to-from+5*d.interval)
-			maxt := mint + d.Int64N(20*d.interval)
-			requireSame(t, want.Within(mint, maxt), pairstest.Merge(&merger, d.copies, d.kind, turns, mint, maxt))
+		for range 2 {
+			want := pairstest.View(d.copies, d.kind, turns)
+			for range 20 {
+				mint := from - 5*d.interval + d.Int64N(to-from+5*d.interval)
+				maxt := mint + d.Int64N(20*d.interval)
+				requireSame(t, want.Within(mint, maxt), pairstest.Merge(&merger, d.copies, d.kind, turns, mint, maxt))
+			}
+			d.drawCounter()
 		}
 	})
 }

@@ -26,6 +26,9 @@ const (
 	turnBack = 50 * second  // how far back a change of the lead may be dated
 	runBack  = 130 * second // and a run that has lasted
 
+	// catchUp is for how long after one sender's sample another's may be left out, because a counter would fall.
+	catchUp = 130 * second
+
 	longestTakeover = 30 * second // beside two scrapes
 
 	// Hindsight is how long before its own time a sample or a pulse can change a merged series.

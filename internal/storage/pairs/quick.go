@@ -35,21 +35,35 @@ func (m *Merger) Quick(dst []Pick, copies []Copy, kind Kind, known, mint, maxt i
 		return dst, false
 	}
 	m.settleQuick(copies, changesHands)
-	shown, newest := leading{ends: true}, m.leading[0]
+	picks, newest := dst, m.leading[0]
 	for _, e := range m.leading {
 		switch {
 		case e.T > maxt:
-			return dst, true
-		case e.ends && (shown.ends || e.T-shown.T >= lookback), !e.ends && e.Copy != newest.Copy && e.T-newest.T < Spacing:
+			return picks, true
+		case e.ends:
+		case e.Copy == newest.Copy:
+			newest = e
+		case e.T-newest.T < Spacing:
 			continue
-		case !e.ends:
+		case e.T-newest.T <= catchUp && mayFallFalsely(copies, newest.Pick, e.Pick):
+			return dst, false
+		default:
 			newest = e
 		}
-		if shown = e; e.T >= mint {
-			dst = append(dst, e.Pick)
+		if e.T >= mint {
+			picks = append(picks, e.Pick)
 		}
 	}
-	return dst, true
+	return picks, true
+}
+
+// mayFallFalsely is false if a sample is no lower than another sender's, or either has just fallen in its own copy.
+func mayFallFalsely(copies []Copy, old, next Pick) bool {
+	hasFallen := func(p Pick) bool {
+		c := &copies[p.Copy]
+		return p.Index > 0 && p.T-c.T[p.Index-1] <= catchUp && c.V[p.Index-1] > c.V[p.Index]
+	}
+	return copies[next.Copy].V[next.Index] < copies[old.Copy].V[old.Index] && !hasFallen(old) && !hasFallen(next)
 }
 
 // placeOfLeader is Turns.Leader for a place in copies, which may be -1.
@@ -60,7 +74,7 @@ func placeOfLeader(copies []Copy, t int64) (place int, from, until int64) {
 	return place, from, until
 }
 
-// anchor returns an event of a leader that ends all that the rule remembers. Spacing or more after it, and by t, comes a sample, which must then show.
+// anchor returns an event of a leader that ends all that the rule remembers. Over catchUp after it, and by t, comes a sample, which must then show.
 func anchor(copies []Copy, known, t int64) (place, first int, until int64, ok bool) {
 	for range 2 { // The lead may just have passed.
 		var from int64
@@ -71,7 +85,7 @@ func anchor(copies []Copy, known, t int64) (place, first int, until int64, ok bo
 		last, _ := slices.BinarySearch(c.T, t+1)
 		for last--; last >= 0 && value.IsStaleNaN(c.V[last]); last-- {
 		}
-		for first = last; first >= 0 && c.T[last]-c.T[first] < Spacing; first-- {
+		for first = last; first >= 0 && c.T[last]-c.T[first] <= catchUp; first-- {
 		}
 		if first >= 0 && c.T[first] >= max(from, known) {
 			return place, first, until, true
@@ -123,7 +137,8 @@ func takeOver(copies []Copy, old *Copy, last int, at, end int64) (place, first i
 		end = c.T[first]
 	}
 	ok = first > 0 && !value.IsStaleNaN(c.V[first-1]) && at-c.T[first-1] < lookback &&
-		c.T[first-1] <= old.T[last]+old.stepTo(last)+longestTakeover && (len(turns) == 1 || turns[1].From > end)
+		c.T[first-1] <= old.T[last]+old.stepTo(last)+longestTakeover && (len(turns) == 1 || turns[1].From > end) &&
+		!slices.ContainsFunc(old.Turns.During(c.T[first-1], at), func(turn Turn) bool { return !slices.Contains(turn.Order, c.Sender) })
 	return place, first, until, ok
 }
 
@@ -158,6 +173,8 @@ func (m *Merger) staysHidden(c *Copy, place int32, changesHands bool, end, maxt 
 			if t-since >= Patience && t-since >= min(patience(c.stepTo(i)), slowGap) {
 				return false
 			}
+		case (i == 0 || t-c.T[i-1] >= slowGap) && (changesHands || i > 0 && c.T[i-1] > before.T): // It may end a slow series.
+			return false
 		case before.ends && !changesHands:
 		case interrupted > t+patience(c.stepTo(i))+c.stepTo(i)/2+delivery:
 			return false

@@ -19,6 +19,8 @@ var nothing = event{Pick: Pick{T: earliest}, ends: true}
 // shows reports whether an instant query at t sees e, if that is the last event by then.
 func (e event) shows(t int64) bool { return !e.ends && t-e.T < lookback }
 
+func (e event) isUp() bool { return !e.ends && !e.zero }
+
 // rank orders one sender's events of one time. The first counts.
 func (e event) rank() int {
 	rank := 0
@@ -39,6 +41,7 @@ type reader struct {
 
 	taken        int // events
 	last, before event
+	lastButZeros int64 // the time of its last event that is not a sample of 0
 	step         int64 // the time from before to last, or 0 if before no longer showed then
 	pace         int64 // step, or after a failed scrape the step to its marker
 
@@ -61,7 +64,7 @@ const dead = 1 << 30
 func (r *reader) reset(source Source, turns Turns) {
 	*r = reader{
 		Source: source, turns: turns, events: r.events[:0], last: nothing, before: nothing,
-		since: earliest, lasted: earliest, left: earliest, returned: earliest,
+		lastButZeros: earliest, since: earliest, lasted: earliest, left: earliest, returned: earliest,
 	}
 }
 
@@ -129,7 +132,9 @@ func (r *reader) take(t int64) bool {
 	default:
 		r.step, r.pace = 0, 0
 	}
-	r.overdue, r.died = false, false
+	if r.overdue, r.died = false, false; !e.zero {
+		r.lastButZeros = t
+	}
 	return true
 }
 

@@ -9,22 +9,27 @@ import "slices"
 // standby's sample that follows a long time without any.
 type Past interface {
 	// Last returns the time of the last sample or marker in [mint, maxt], with those of stand-ins, and whether there are only markers at that time.
-	Last(of Source, mint, maxt int64) (t int64, ends, found bool)
+	// It passes over samples of 0 if it is told to.
+	Last(of Source, mint, maxt int64, butZeros bool) (t int64, ends, found bool)
 }
 
 // slowGap is the least interval that is too long for a run.
 const slowGap = lookback - Spacing
 
-// isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.
+// isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none, and its next is not overdue at t.
 // Beyond memory, only the senders of r's own turn count, and it must have one.
-func (m *Merger) isSlow(r *reader, ahead []*reader) bool {
-	t := r.last.T
+func (m *Merger) isSlow(r *reader, ahead []*reader, t int64) bool {
+	butZeros := m.kind == Up && r.last.isUp()
 	hasHad := func(since int64) bool {
 		return slices.ContainsFunc(ahead, func(o *reader) bool {
-			return o.last.T >= since && (r.begun > 0 && o.Group == r.Group || o.last.T >= t-memory)
+			had := o.last.T
+			if butZeros {
+				had = o.lastButZeros
+			}
+			return had >= since && (r.begun > 0 && o.Group == r.Group || had >= t-memory)
 		})
 	}
-	if t-r.before.T < slowGap || hasHad(max(r.before.T, earliest+1)) { // as nearly always
+	if r.last.T-r.before.T < slowGap || hasHad(max(r.before.T, earliest+1)) { // as nearly always
 		return false
 	}
 	// A sample that is earlier than this changes nothing in the window.
@@ -34,15 +39,15 @@ func (m *Merger) isSlow(r *reader, ahead []*reader) bool {
 			return r.events[r.taken-1-n]
 		}
 		if mayAsk && !r.trimmed {
-			if at, ends, found := m.Past.Last(r.Source, earliest, of.T-1); found {
+			if at, ends, found := m.Past.Last(r.Source, earliest, of.T-1, false); found {
 				return event{Pick: Pick{T: at}, ends: ends}
 			}
 		}
 		return nothing
 	}
 	before := back(1, r.last)
-	gap, first := t-before.T, before
-	if before.ends || gap < slowGap || gap > memory && r.begun == 0 || m.plain.last.T >= max(before.T, t-memory) {
+	gap, first := r.last.T-before.T, before
+	if before.ends || t-r.last.T > gap+gap/2 || gap < slowGap || gap > memory && r.begun == 0 || m.plain.last.T >= max(before.T, t-memory) {
 		return false
 	}
 	// A sender that has been away may have missed the series' end, so it takes a third sample.
@@ -57,7 +62,7 @@ func (m *Merger) isSlow(r *reader, ahead []*reader) bool {
 	}
 	order := r.turns[r.begun-1].Order
 	return !slices.ContainsFunc(order[:slices.Index(order, r.Sender)], func(sender Sender) bool {
-		_, _, found := m.Past.Last(Source{Group: r.Group, Sender: sender}, since, m.known-1)
+		_, _, found := m.Past.Last(Source{Group: r.Group, Sender: sender}, since, m.known-1, butZeros)
 		return found
 	})
 }

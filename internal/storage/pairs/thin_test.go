@@ -100,9 +100,8 @@ func (d *drawing) firstDifference(want, got pairstest.History) string {
 
 func TestThinningChangesNoView(t *testing.T) {
 	dropped := 0
-	t.Cleanup(func() { require.Greater(t, dropped, 10*int(*seeds), "it drops too little for this to be a test") })
-	forDrawings(t, func(t *testing.T, d *drawing) {
-		d.calmDown()
+	t.Cleanup(func() { require.Greater(t, dropped, 20*int(*seeds), "it drops too little for this to be a test") })
+	forCounters(t, (*drawing).calmDown, func(t *testing.T, d *drawing) {
 		turns, stride := d.turnsBy(d.length*2), 1+d.Int64N(20*d.interval)
 		thinned := pairstest.Thin(d.copies, d.kind, turns, -d.length, 2*d.length, all)
 		dropped += count(d.copies) - count(thinned)

@@ -146,7 +146,7 @@ func (r *Reader) findRelatives() (around timeRange) {
 }
 
 // isLoneLeader reports whether a copy is the merger's only relative, and leads for all its life in some times. Then
-// the merged series has all that it has, but for stale markers that end nothing. Many groups have just one sender.
+// the merged series has just what it has. Many groups have just one sender.
 func (r *Reader) isLoneLeader(id ID, around timeRange) bool {
 	relatives := r.merger.relatives
 	if len(relatives) != 1 || relatives[0].id != id || relatives[0].StandIn {

@@ -24,14 +24,14 @@ type past struct {
 }
 
 // Last implements pairs.Past.
-func (p *past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found bool) {
+func (p *past) Last(of pairs.Source, mint, maxt int64, butZeros bool) (t int64, ends, found bool) {
 	v := &p.of.merger.stored
 	p.asked, p.key, t = true, v.index().AppendKey(p.key[:0], p.of.view.kin.ids[p.of.merger.place]), math.MinInt64
 	search := func() {
 		for _, of.StandIn = range [...]bool{false, true} {
 			p.key = index.SetLabel(p.key, pairs.StoredLabel, of.Value())
 			if id, exists := v.Lookup(new(index.DigestOf(p.key))); exists && id < v.next {
-				if at, isMarker, has := p.lastOf(id, timeRange{max(mint, t), maxt}); has {
+				if at, isMarker, has := p.lastOf(id, timeRange{max(mint, t), maxt}, butZeros); has {
 					t, ends, found = at, isMarker && (at > t || ends), true
 				}
 			}
@@ -66,7 +66,7 @@ func (p *past) otherSpellings() (others []string) {
 }
 
 // lastOf finds a stored series' last sample in some times. It reads them from their end, in parts that grow to a day.
-func (p *past) lastOf(id ID, times timeRange) (t int64, isMarker, found bool) {
+func (p *past) lastOf(id ID, times timeRange, butZeros bool) (t int64, isMarker, found bool) {
 	v := &p.of.merger.stored
 	first, last, _ := v.spans.get(id)
 	times = times.clip(timeRange{max(first, v.floor), last})
@@ -76,8 +76,10 @@ func (p *past) lastOf(id ID, times timeRange) (t int64, isMarker, found bool) {
 		if p.err = p.reader.Read(id); p.err == nil {
 			p.err = p.of.decode(&p.found, &p.reader, 0)
 		}
-		if n := len(p.found.ts) - 1; p.err == nil && n >= 0 {
-			return p.found.ts[n], promvalue.IsStaleNaN(p.found.vs[n]), true
+		for n := len(p.found.ts) - 1; p.err == nil && n >= 0; n-- {
+			if !butZeros || p.found.vs[n] != 0 {
+				return p.found.ts[n], promvalue.IsStaleNaN(p.found.vs[n]), true
+			}
 		}
 		times.to = part.from - 1
 	}

@@ -27,7 +27,7 @@ type lead struct {
 }
 
 // The leader's copy is read so far beyond a window, which shows whether it is even at the window's ends if it is scraped at least once a minute.
-const evenBefore, evenAfter = 200_000, 90_000
+const evenBefore, evenAfter = 320_000, 90_000
 
 // findLeads sets the merger's leads in a window. Those of one copy are together.
 func (r *Reader) findLeads(window timeRange) {

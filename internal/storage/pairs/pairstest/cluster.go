@@ -97,7 +97,9 @@ func (c *Cluster) Write(all ...Sent) {
 		}
 		c.pulses[source.Group][source.Sender] = append(c.pulses[source.Group][source.Sender], pairs.Pulse(s.T))
 		if name, other, ok := pairs.Counterpart(shown.Get); ok {
-			source.StandIn = true
+			if source.StandIn = true; !s.Ends() {
+				s.V = 1
+			}
 			shown = labels.NewBuilder(shown).Set(name, other).Labels()
 			c.store(shown.String(), shown, source, s.Sample)
 		}
@@ -155,7 +157,7 @@ func (c *Cluster) copiesOf(s *series) map[pairs.Source]History {
 			isElsewhere := from != s || source.StandIn
 			source.StandIn = false
 			for _, sample := range own {
-				sample.Elsewhere = isElsewhere && !sample.Ends()
+				sample.Elsewhere = isElsewhere
 				if from == s || source.Sender != "" {
 					copies[source] = append(copies[source], sample)
 				}
@@ -177,6 +179,8 @@ func (c *Cluster) copiesOf(s *series) map[pairs.Source]History {
 
 func (s Sample) rank() int {
 	switch {
+	case s.Ends() && s.Elsewhere:
+		return 3
 	case s.Ends():
 		return 2
 	case s.Elsewhere:

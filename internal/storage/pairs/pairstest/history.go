@@ -12,7 +12,7 @@ import (
 type Sample struct {
 	T int64
 	V float64
-	// Elsewhere marks a sample of a stand-in, or of the series with the other spelling of le. It ranks as any other, and shows as a marker.
+	// Elsewhere marks what a stand-in has, or a series with another spelling of le. It ranks as any other, and shows as a marker if that ends something.
 	Elsewhere bool
 }
 

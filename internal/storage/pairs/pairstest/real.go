@@ -51,8 +51,11 @@ func picked(stored []pairs.Copy, picks []pairs.Pick) (view History) {
 type Past map[pairs.Source]History
 
 // Last implements pairs.Past.
-func (p Past) Last(of pairs.Source, mint, maxt int64) (t int64, ends, found bool) {
+func (p Past) Last(of pairs.Source, mint, maxt int64, butZeros bool) (t int64, ends, found bool) {
 	s := p[of].Last(maxt)
+	for butZeros && s.V == 0 {
+		s = p[of].Last(s.T - 1)
+	}
 	return s.T, s.Ends(), s.T != never && s.T >= mint
 }
 

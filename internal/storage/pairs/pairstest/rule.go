@@ -26,6 +26,7 @@ const (
 	memory   = 15 * Minute  // the longest pause that counts
 	turnBack = 50 * Second  // how far back a change of the lead may be dated
 	runBack  = 130 * Second // and a run that has lasted
+	catchUp  = 130 * Second // for how long a counter waits for another sender to reach it
 	never    = math.MinInt64 / 2
 	forever  = math.MaxInt64 / 2
 )
@@ -35,6 +36,7 @@ type reader struct {
 	pairs.Source
 	all          History
 	last, before Sample
+	lastButZeros int64 // the time of its last marker, or sample that is not 0
 	// A run is some samples in a row, or a marker, with nothing from a sender that is ahead in the order.
 	since   int64 // when it began, or never
 	lasted  int64 // when a run last had lasted, or never
@@ -78,6 +80,9 @@ func (r *reader) take(t int64) bool {
 	if r.since == never || !r.shows(t) || s.Ends() || r.died && skips {
 		r.since = t
 	}
+	if s.V != 0 {
+		r.lastButZeros = t
+	}
 	r.before, r.last, r.overdue, r.died = r.last, s, false, false
 	return true
 }
@@ -87,6 +92,7 @@ type hold struct {
 	from int64
 	*reader
 	byMarker bool // it begins because the reader's marker ends the series
+	hasDied  bool // the reader's sender has been dead since its last sample
 }
 
 // A merge finds the holds of one series.
@@ -165,7 +171,14 @@ func (m *merge) look(t int64) (again int64) {
 	if i := slices.IndexFunc(order[1:], func(r *reader) bool { return r.shows(t) && t-r.last.T <= r.wait() }); i >= 0 {
 		m.front = order[1+i]
 	}
-	if f := m.front; f != nil && t-f.last.T < lookback {
+	f := m.front
+	if f == nil || t-f.last.T >= lookback { // Nor does it hide the marker of a slow series.
+		f = nil
+		if i := slices.IndexFunc(living, func(r *reader) bool { return r.last.T == t }); i >= 0 {
+			f = living[i]
+		}
+	}
+	if f != nil {
 		isRanked := len(m.turnsBy(f.Group, t)) > 0
 		ranks = ranks[slices.IndexFunc(ranks, func(rank []*reader) bool { return rank[0] == f || isRanked && rank[0].Group == f.Group }):]
 	}
@@ -199,16 +212,20 @@ func (m *merge) look(t int64) (again int64) {
 		}
 		hasLasted := t-r.lasted < lookback
 		switch {
+		case m.kind == pairs.Up && h.reader != m.plain && h.last.T == t && h.last.V == 0 && r.since != never && t-r.last.T < memory && isUp(r.last) && m.isSlow(r, order[:i], t):
+			h = hold{from: t, reader: r}
 		case r.since == never, r == h.reader, t-r.last.T >= lookback, r.last.Ends() && r.last.T < h.last.T:
 		case r.last.Ends() && r.step() == 0 && h.step() == 0 && h.shows(t) && h.reader != m.plain: // Neither copy tells when a sample is due.
 		case r.last.Ends() && (hasLasted || r.overdue || h.shows(t) && t >= overdue):
+			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
+		case r.last.Ends() && r.last.T == t && h.reader != m.plain && m.isSlow(r, order[:i], t):
 			r.overdue, h = true, hold{from: t, reader: r, byMarker: true}
 		case r.last.Ends() && h.shows(t):
 			again = min(again, overdue)
 		case r.last.Ends():
 		case r.last.T == t && t >= r.since+wait && !m.isGhost(r, order[:i]):
 			r.lasted, h = t, hold{from: max(r.since, t-runBack), reader: r}
-		case r.last.T == t && m.isSlow(r, order[:i]):
+		case r.last.T == t && m.isSlow(r, order[:i], t):
 			r.lasted, h = t, hold{from: t, reader: r}
 		case hasLasted:
 			h = hold{from: t, reader: r}
@@ -218,11 +235,13 @@ func (m *merge) look(t int64) (again int64) {
 	return again
 }
 
-// isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none.
+func isUp(s Sample) bool { return !s.Ends() && s.V != 0 }
+
+// isSlow reports whether r has had two samples that are too far apart to make a run, and those ahead of it none, and its next is not overdue at t.
 // Beyond memory, only the senders of r's own turn count, and it must have one.
-func (m *merge) isSlow(r *reader, ahead []*reader) bool {
-	t, gap, isRanked := r.last.T, r.last.T-r.before.T, len(m.turnsBy(r.Group, r.last.T)) > 0
-	if r.before.Ends() || gap < lookback-spacing || gap > memory && !isRanked || m.plain.last.T >= max(r.before.T, t-memory) {
+func (m *merge) isSlow(r *reader, ahead []*reader, t int64) bool {
+	gap, isRanked := r.last.T-r.before.T, len(m.turnsBy(r.Group, t)) > 0
+	if r.before.Ends() || t-r.last.T > gap+gap/2 || gap < lookback-spacing || gap > memory && !isRanked || m.plain.last.T >= max(r.before.T, t-memory) {
 		return false
 	}
 	first := r.before
@@ -235,7 +254,11 @@ func (m *merge) isSlow(r *reader, ahead []*reader) bool {
 		}
 	}
 	return !slices.ContainsFunc(ahead, func(o *reader) bool {
-		return o.last.T >= first.T-gap/4 && (isRanked && o.Group == r.Group || o.last.T >= t-memory)
+		had := o.last.T
+		if m.kind == pairs.Up && isUp(r.last) {
+			had = o.lastButZeros
+		}
+		return had >= first.T-gap/4 && (isRanked && o.Group == r.Group || had >= t-memory)
 	})
 }
 
@@ -260,6 +283,7 @@ func (m *merge) next(t int64) int64 {
 }
 
 func (m *merge) hand(h hold) {
+	h.hasDied = h.died
 	for len(m.holds) > 0 && m.holds[len(m.holds)-1].from >= h.from {
 		m.holds = m.holds[:len(m.holds)-1]
 	}
@@ -281,7 +305,7 @@ func View(copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Grou
 		}
 	}
 	newReader := func(s pairs.Source) *reader {
-		return &reader{Source: s, all: copies[s], last: nothing, before: nothing, since: never, lasted: never, left: never, returned: never}
+		return &reader{Source: s, all: copies[s], last: nothing, before: nothing, lastButZeros: never, since: never, lasted: never, left: never, returned: never}
 	}
 	m := merge{kind: kind, turns: turns, plain: newReader(pairs.Source{})}
 	delete(sources, pairs.Source{})
@@ -300,21 +324,24 @@ func View(copies map[pairs.Source]History, kind pairs.Kind, turns map[pairs.Grou
 // view follows the holds.
 func (m *merge) view() (view History) {
 	newest := hold{from: never} // the time and the sender of the last sample that was taken
+	var before History          // that sender's, up to it
 	for i, h := range m.holds {
 		for _, s := range h.samples() {
 			if i+1 < len(m.holds) && s.T >= m.holds[i+1].from {
 				break
 			}
 			if !s.Ends() {
-				if newest.reader != h.reader && h.reader != m.plain && s.T-newest.from < spacing {
+				trail := h.trail(s.T)
+				if newest.reader != h.reader && h.reader != m.plain && (s.T-newest.from < spacing || m.kind != pairs.Up && fallsFalsely(before, trail)) {
 					continue
 				}
-				newest = hold{from: s.T, reader: h.reader}
+				newest, before = hold{from: s.T, reader: h.reader}, trail
 			}
+			isSent := !s.Elsewhere
 			if s.Elsewhere {
 				s = Marker(s.T)
 			}
-			if !s.Ends() || view.Shows(s.T) || h.reader == m.plain {
+			if isSent || view.Shows(s.T) {
 				view = append(view, s)
 			}
 		}
@@ -322,12 +349,37 @@ func (m *merge) view() (view History) {
 	return view
 }
 
+// trail returns the holder's samples and markers of the catchUp up to t, with at most two from before the hold. Thinning leaves those.
+func (h hold) trail(t int64) History {
+	second := h.all.Last(h.all.Last(h.from-1).T - 1)
+	first := sort.Search(len(h.all), func(i int) bool { return h.all[i].T >= max(second.T, t-catchUp) })
+	return h.all[first:sort.Search(len(h.all), func(i int) bool { return h.all[i].T > t })]
+}
+
+// fallsFalsely reports whether one sender's trail ends soon after another's, and lower, though both may be a counter's. A true reset falls in every copy.
+func fallsFalsely(before, after History) bool {
+	if len(before) == 0 {
+		return false
+	}
+	old, s, rises := before[len(before)-1], after[len(after)-1], false
+	for _, trail := range []History{before, after} {
+		trail = slices.DeleteFunc(slices.Clone(trail), func(s Sample) bool { return s.Ends() || s.Elsewhere })
+		for i := 1; i < len(trail); i++ {
+			if trail[i].V < trail[i-1].V {
+				return false
+			}
+			rises = rises || trail[i].V > trail[i-1].V
+		}
+	}
+	return rises && !old.Elsewhere && !s.Elsewhere && s.V < old.V && s.T-old.T <= catchUp
+}
+
 // samples returns the holder's from the hold's start on. If the holder lacks the series then, they begin with a marker
 // at the time of its next scrape, as far as its copy tells: that is when the series' successor shows.
 func (h hold) samples() History {
 	own := slices.DeleteFunc(slices.Clone(h.all), func(s Sample) bool { return s.T < h.from })
 	last := h.all.Last(h.from)
-	if last.T == h.from || last.Shows(h.from) {
+	if last.T == h.from || last.Shows(h.from) && !h.hasDied {
 		return own
 	}
 	end := h.from
@@ -337,5 +389,7 @@ func (h hold) samples() History {
 	if len(own) > 0 && own[0].T <= end {
 		return own
 	}
-	return append(History{Marker(end)}, own...)
+	made := Marker(end)
+	made.Elsewhere = true
+	return append(History{made}, own...)
 }

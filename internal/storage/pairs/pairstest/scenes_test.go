@@ -119,6 +119,10 @@ func TestScenes(t *testing.T) {
 		{name: "with its backlog there was no end", a: "60-120", want: "a60-120"},
 		{name: "a dead standby's own series ends", bAway: "101-1500", b: "7-97", want: "b7-97 x116"},
 		{name: "an old leader's own series goes on", aAway: "63-134", a: "0-60 135-210", want: "a0-60 x73 a135-210"},
+		{name: "a state that ends in a rolling restart", bAway: "40-100", aAway: "106-1500", a: "0-105", b: "7-37", want: "a0-105 x127"},
+		{name: "and one that goes on", bAway: "40-100", aAway: "106-1500", a: "0-105", b: "7-37 112-142", want: "a0-105 b127-142"},
+		{name: "a slow series keeps its marker", a: "0 300 x600", b: "100 400 x700", want: "a0 a300 x600"},
+		{name: "also if only the standby has it", b: "52 652 x1252", want: "b652 x1252"},
 		{name: "a stuck queue is filled", a: "0-60 180-210", b: "7-217", want: "a0-60 b82-172 a195-210"},
 		{name: "a lost marker", a: "0-60", b: "7-52 x67", want: "a0-60 x102"},
 		{name: "one failed scrape shows", a: "0-60 x75 90-120", b: "7-127", want: "a0-60 x75 a90-120"},
@@ -198,6 +202,64 @@ func TestAQuantileChangesItsSpellingWhenABucketDoes(t *testing.T) {
 	}
 }
 
+// The leader's clock is a minute slow.
+func TestACounterSurvivesClocksThatDiffer(t *testing.T) {
+	c := &Cluster{}
+	for now := Minute; now < 4*Minute; now += 15 * Second {
+		if now < 3*Minute {
+			c.Write(Sent{Sample: Sample{T: now - Minute, V: float64(now)}, Labels: seriesLabels("x", "a")})
+		}
+		c.Write(Sent{Sample: Sample{T: now + 7*Second, V: float64(now + 7*Second)}, Labels: seriesLabels("x", "b")})
+	}
+	var values []float64
+	for _, s := range realViews(t, c)[Name("", seriesLabels("x", ""))] {
+		values = append(values, s.V)
+	}
+	require.Greater(t, len(values), 8)
+	require.IsNonDecreasing(t, values)
+}
+
+// The senders scrape each minute, and record a counter every 15 s. It may also be reset during the takeover.
+func TestARecordedCounterFallsOnlyIfItIsReset(t *testing.T) {
+	for reset, want := range map[int64]int{forever: 0, 400: 1, 640: 1} {
+		for lag := int64(1); lag < 60; lag += 4 {
+			c := scene{aAway: "603-1500"}.cluster()
+			for at := int64(120); at < 900; at += 15 {
+				for sender, scraped := range map[string]int64{"a": at - at%60, "b": at - (at-lag)%60} {
+					if sender == "b" || at < 603 {
+						c.Write(Sent{Sample: Sample{T: at * Second, V: float64(scraped % reset)}, Labels: seriesLabels("job:n", sender)})
+					}
+				}
+			}
+			view, falls := realViews(t, c)[Name("", seriesLabels("job:n", ""))], 0
+			for i := range view[1:] {
+				if view[i+1].V < view[i].V {
+					falls++
+				}
+				require.LessOrEqual(t, view[i+1].T-view[i].T, 75*Second)
+			}
+			require.Equal(t, want, falls, "reset at %d, with a lag of %d s", reset, lag)
+		}
+	}
+}
+
+// Only b reaches the target.
+func TestASlowUpShowsTheScrapesThatSucceed(t *testing.T) {
+	for _, interval := range []int64{300, 600, 840} {
+		for lag := int64(20); lag < interval; lag += 130 {
+			c := &Cluster{}
+			writeCopy(c, "pulse", "a", "0-6000")
+			writeCopy(c, "pulse", "b", "7-6007")
+			for at := int64(60); at < 5000; at += interval {
+				writeCopy(c, "up", "a", fmt.Sprint("o", at))
+				writeCopy(c, "up", "b", fmt.Sprint(at+lag))
+			}
+			view := realViews(t, c)[Name("", seriesLabels("up", ""))].Within((60+lag+interval)*Second, forever)
+			require.Regexp(t, `^(b\d+ ?)+$`, format(view), "every %d s, with a lag of %d s", interval, lag)
+		}
+	}
+}
+
 // Each of these has the bytes of another scene, which needs the other answer. docs/ha-pairs.md names those.
 
 func TestKnownALastingVersionCountsOnce(t *testing.T) {
@@ -232,23 +294,6 @@ func TestKnownALastingSeriesThatBeginsInATakeoverShowsWhole(t *testing.T) {
 func TestKnownASenderThatDiesWithinAScrapeCountsOnce(t *testing.T) {
 	got := scene{aAway: "106-1500", a: "0-90", b: "7-97 x112"}.read(t)
 	known.Bug(t, "K4", func(t known.T) { require.Equal(t, "a0-90 x105", got) })
-}
-
-// The leader's clock is a minute slow.
-func TestKnownACounterSurvivesClocksThatDiffer(t *testing.T) {
-	c := &Cluster{}
-	for now := Minute; now < 4*Minute; now += 15 * Second {
-		if now < 3*Minute {
-			c.Write(Sent{Sample: Sample{T: now - Minute, V: float64(now)}, Labels: seriesLabels("x", "a")})
-		}
-		c.Write(Sent{Sample: Sample{T: now + 7*Second, V: float64(now + 7*Second)}, Labels: seriesLabels("x", "b")})
-	}
-	var values []float64
-	for _, s := range realViews(t, c)[Name("", seriesLabels("x", ""))] {
-		values = append(values, s.V)
-	}
-	require.Greater(t, len(values), 8)
-	known.Bug(t, "I15", func(t known.T) { require.IsNonDecreasing(t, values) })
 }
 
 // The leader sees a state change four scrapes after its twin does.
