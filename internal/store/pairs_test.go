@@ -104,7 +104,7 @@ func startHACluster(t *testing.T, seed uint64) *haCluster {
 	for i := range c.nodes {
 		c.nodes[i] = c.startNode()
 	}
-	require.NoError(t, c.nodes[0].router.Admin().RaiseVersion(t.Context(), c.nodes[0].Watcher, version.V4))
+	require.NoError(t, c.nodes[0].router.Admin().RaiseVersion(t.Context(), c.nodes[0].Watcher, version.Newest))
 	time.Sleep(2 * time.Second)
 	c.haDrawing = drawHA(seed, time.Now().UnixMilli())
 	for range 8 {

@@ -9,9 +9,10 @@ import (
 func TestTheModelCatchesFlawsOfTheRuleForHAGroups(t *testing.T) {
 	requireCaught(t, "storage/pairs", "EqualsTheModel", map[string]edit{
 		"senders' samples may be near each other": {"storage/pairs/merge.go", "e.T-newest.from < Spacing", "e.T-newest.from < 0"},
+		"a counter may fall":                      {"storage/pairs/merge.go", "return rises", "return false"},
 		"a run is not dated back":                 {"storage/pairs/holds.go", "from: max(r.since, t-runBack)", "from: t"},
 		"a late pulse undoes no takeover":         {"storage/pairs/ledger.go", "first = before + 1", "first = max(first, before+1)"},
-		"too many pulses are forgotten":           {"storage/pairs/ledger.go", " - longestLife - memory)", ")"},
+		"too many pulses are forgotten":           {"storage/pairs/pulses.go", "from = first - memory", "from = first"},
 	})
 	requireCaught(t, "store", "EqualTheModelOfHAGroups", map[string]edit{
 		"a checkpoint has no turns": {"storage/pairs/ledger.go", "l.turns = append(l.turns, turn)", "_ = turn"},
@@ -28,7 +29,7 @@ func TestTheFaultCheckerCatchesFlawedTakeovers(t *testing.T) {
 		"the old leader's series do not end": {`count\(held_bucket\).* is \d+ at`, edit{
 			"storage/pairs/merge.go", "end < min(until, h.timeOf(n)) {", "end < earliest {",
 		}},
-		"the leader never dies": {`took the turns|is \d+ at`, edit{"storage/pairs/ledger.go", "if one.lives(t) {", "if true {"}},
+		"the leader never dies": {`took the turns|is \d+ at`, edit{"storage/pairs/ledger.go", "if one.lives(t, l.InVersion4) {", "if true {"}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			output, err := runFault(t, []edit{f.edit}, "--fault=ha-handover")

@@ -13,9 +13,12 @@ import (
 
 // A Ledger derives one group's turns from its pulses, which may come in any order. Its zero value is ready to use.
 //
-// A sender is alive until its next pulse is overdue: see endOfLife. The order of those that are
+// A sender is alive until its next pulse is overdue: see endOfLife and slowLife. The order of those that are
 // alive is looked at with each pulse of any sender.
 type Ledger struct {
+	// InVersion4 has it know no slow senders, as shards of that cluster version do. It is no part of the State.
+	InVersion4 bool
+
 	lanes []*lane // by sender
 	turns Turns
 	// Pulses at or before closed are ignored, if isClosed.
@@ -34,12 +37,15 @@ type lane struct {
 }
 
 // lives reports whether the sender is still alive at t, which is between l.last and l.next.
-func (l *lane) lives(t int64) bool {
-	if t <= l.last+Patience || t > l.last+longestLife {
+func (l *lane) lives(t int64, inVersion4 bool) bool {
+	if t <= l.last+Patience || t > l.last+longestSlowLife {
 		return t <= l.last+Patience
 	}
 	if l.until == 0 {
-		l.until = l.pulses.endOfLife(l.last, l.next)
+		if l.until = l.pulses.endOfLife(l.last, l.next); !inVersion4 {
+			life, _ := l.pulses.slowLife(l.last)
+			l.until = max(l.until, l.last+life)
+		}
 	}
 	return t <= l.until
 }
@@ -146,7 +152,7 @@ func (l *Ledger) derive(before Turn, start int64) (turns Turns) {
 		}
 		next = next[:0]
 		for _, one := range alive {
-			if one.lives(t) {
+			if one.lives(t, l.InVersion4) {
 				next = append(next, one)
 			}
 		}
@@ -208,7 +214,11 @@ func (l *Ledger) Forget(sealed int64) {
 		l.closed, l.isClosed = closed, true
 	}
 	l.lanes = slices.DeleteFunc(l.lanes, func(one *lane) bool {
-		one.pulses.forget(l.closed - longestForgiven - longestLife - memory)
+		if l.InVersion4 {
+			one.pulses.forget(l.closed - longestForgiven - longestLife - memory)
+		} else {
+			one.pulses.keepFor(l.closed - longestForgiven)
+		}
 		return len(one.pulses) == 0
 	})
 }

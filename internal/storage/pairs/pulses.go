@@ -100,6 +100,59 @@ func (p pulses) endOfLife(pulse, next int64) int64 {
 	return pulse + max(Patience, usual+Spacing)
 }
 
+const (
+	longestInterval = 65 * 60 * second
+	longestSlowLife = Patience + 3*longestInterval/2
+	// A sender is slow while it has at most slowPulses within memory. Its pace is then that of up to slowPauses, however old.
+	slowPulses, slowPauses = 8, 32
+)
+
+func (p pulses) isSlowAt(pulse int64) bool {
+	for t, count := pulse, 0; t >= pulse-memory; t = p.before(t) {
+		if count++; count > slowPulses {
+			return false
+		}
+	}
+	return true
+}
+
+// slowLife returns for how long a pulse keeps a sender alive whose usual pause is too long for endOfLife, and otherwise 0.
+// It also returns the earliest pulse whose memory it has needed.
+func (p pulses) slowLife(pulse int64) (life, first int64) {
+	var longest, usual int64
+	for n, isSlow := 0, p.isSlowAt(pulse); isSlow && n < slowPauses; n++ {
+		pause := pulse - p.before(pulse)
+		if pause > longestInterval {
+			break
+		}
+		pulse -= pause
+		if isSlow = p.isSlowAt(pulse); isSlow {
+			longest, usual = max(longest, pause), max(usual, min(longest, pause))
+		}
+	}
+	if usual > lookback {
+		life = Patience + 3*usual/2
+	}
+	return life, pulse
+}
+
+// keepFor drops the pulses that the life of no pulse from t on depends on, nor that of the one before.
+func (p *pulses) keepFor(t int64) {
+	last := p.before(t)
+	from := last + 1
+	if last >= t-longestLife-memory || last >= t-longestSlowLife && p.isSlowAt(last) {
+		_, first := p.slowLife(last)
+		from = first - memory
+	}
+	// A part of a word could pass for the pulses of a slow sender.
+	if p.forget(from); len(*p) > 0 && (*p)[0].time(0) < from {
+		_, _, bit, _ := p.find(from - 1)
+		if (*p)[0].bits &= ^uint64(1) << bit; (*p)[0].bits == 0 {
+			*p = slices.Delete(*p, 0, 1)
+		}
+	}
+}
+
 // forget drops the words whose pulses are all before t.
 func (p *pulses) forget(t int64) {
 	place, _, _, _ := p.find(t)

@@ -17,6 +17,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
+	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // Every shard gets the pulses of every HA sender, in the entry that has that sender's samples or in an earlier one.
@@ -129,6 +130,7 @@ func (a *entryWriter) takePulses() {
 				continue
 			}
 		}
+		group.InVersion4 = a.reached < version.V5
 		if from, differ := group.Add(sender, times...); differ {
 			changed = append(changed, id)
 			// A turn may be dated back, as reach allows for.
@@ -222,6 +224,7 @@ func (m *Machine) tidyGroups() {
 		if wasHeard {
 			group.heardAt = m.seal.Through
 		}
+		group.InVersion4 = m.reached < version.V5
 		group.Forget(m.seal.Through)
 		group.Expire(deleted)
 		g.weigh(group)

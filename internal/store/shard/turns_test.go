@@ -309,3 +309,18 @@ func TestLimitsCountEachSpellingOfABoundOnceFromVersion5(t *testing.T) {
 	l.wait(second)
 	require.Empty(t, l.send(senderB, bucket("1.8e+06")))
 }
+
+func TestASlowSenderKeepsTheLeadFromVersion5(t *testing.T) {
+	for v, want := range map[version.Cluster]pairs.Sender{version.V4: senderB.Sender, version.V5: senderA.Sender} {
+		l := newLeader(t, testLimits)
+		l.change(func(s *settings.Settings) { s.ClusterVersion = v })
+		for range 5 {
+			for _, s := range []pairs.Source{senderA, senderB} {
+				l.wait(300 * second)
+				require.Empty(t, l.send(s, float("x", l.now, 1)))
+			}
+			l.restart()
+		}
+		require.Equal(t, want, leaderAt(l.Machine, l.now))
+	}
+}

@@ -226,8 +226,11 @@ func TestARecordedCounterFallsOnlyIfItIsReset(t *testing.T) {
 			c := scene{aAway: "603-1500"}.cluster()
 			for at := int64(120); at < 900; at += 15 {
 				for sender, scraped := range map[string]int64{"a": at - at%60, "b": at - (at-lag)%60} {
+					if scraped >= reset {
+						scraped -= reset
+					}
 					if sender == "b" || at < 603 {
-						c.Write(Sent{Sample: Sample{T: at * Second, V: float64(scraped % reset)}, Labels: seriesLabels("job:n", sender)})
+						c.Write(Sent{Sample: Sample{T: at * Second, V: float64(scraped)}, Labels: seriesLabels("job:n", sender)})
 					}
 				}
 			}
@@ -239,6 +242,25 @@ func TestARecordedCounterFallsOnlyIfItIsReset(t *testing.T) {
 				require.LessOrEqual(t, view[i+1].T-view[i].T, 75*Second)
 			}
 			require.Equal(t, want, falls, "reset at %d, with a lag of %d s", reset, lag)
+		}
+	}
+}
+
+// The group has nothing quicker. Its lead passes until the senders' pauses are known, and for good when the leader stops.
+func TestASlowPairReadsAsOneSender(t *testing.T) {
+	for _, interval := range []int64{480, 600, 1800, 3600} {
+		for _, targets := range [][]int64{{0}, {0, 3}, {0, 50, 200}} {
+			c := &Cluster{}
+			for n := range int64(40) {
+				for i, phase := range targets {
+					if writeCopy(c, fmt.Sprint("x i=", i), "b", fmt.Sprint(n*interval+phase+170)); n < 30 {
+						writeCopy(c, fmt.Sprint("x i=", i), "a", fmt.Sprint(n*interval+phase))
+					}
+				}
+			}
+			view := realViews(t, c)[Name("", seriesLabels("x i=0", ""))]
+			require.Len(t, view.Within(4*interval*Second, 29*interval*Second-1), 25, "every %d s", interval)
+			require.Len(t, view.Within(32*interval*Second, forever), 8, "every %d s", interval)
 		}
 	}
 }
@@ -335,7 +357,7 @@ func TestASlowSeriesOfOneSenderShowsAtAnyInterval(t *testing.T) {
 	c := &Cluster{}
 	writeCopy(c, "pulse", "a", "0-6000")
 	writeCopy(c, "x", "b", "52 1852 3652")
-	require.Equal(t, "b3652 x3675", read(t, c, "x"), "its sender has nothing else, and so is dead in between")
+	require.Equal(t, "b3652", read(t, c, "x"), "its sender has nothing else, and so is dead until its pauses are known")
 }
 
 func TestASlowSeriesOfAHealthyPairReadsAsTheLeaders(t *testing.T) {

@@ -28,7 +28,7 @@ func Turns(pulses map[pairs.Sender][]int64) (turns pairs.Turns) {
 				if !known || t > l.until {
 					l.since = t
 				}
-				l.last, l.until, known = t, endOfLife(pulses[sender], n), true
+				l.last, l.until, known = t, max(endOfLife(pulses[sender], n), t+slowLife(pulses[sender], n)), true
 				lives[sender] = l
 			}
 			if known && t <= l.until {
@@ -80,6 +80,20 @@ func endOfLife(pulses []int64, n int) int64 {
 		return pulses[n] + allowed
 	}
 	return pulses[n] + max(patience, usual+spacing)
+}
+
+// slowLife returns for how long pulses[n] keeps a sender alive whose usual pause is over a lookback, and otherwise 0.
+// That goes by its last 32 pauses, as far as it has had at most 8 pulses within memory, and no pause of over 65 minutes.
+func slowLife(pulses []int64, n int) int64 {
+	isSlow := func(i int) bool { return i < 8 || pulses[i-8] < pulses[i]-memory }
+	var pauses []int64
+	for i := n; i > max(0, n-32) && isSlow(i) && isSlow(i-1) && pulses[i]-pulses[i-1] <= 65*Minute; i-- {
+		pauses = append(pauses, pulses[i]-pulses[i-1])
+	}
+	if slices.Sort(pauses); len(pauses) < 2 || pauses[len(pauses)-2] <= lookback {
+		return 0
+	}
+	return patience + 3*pauses[len(pauses)-2]/2
 }
 
 func distinct(times []int64) []int64 {
