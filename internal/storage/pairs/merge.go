@@ -10,7 +10,7 @@ type Copy struct {
 	Source
 	Turns Turns // of its group
 	T     []int64
-	// V has a native histogram's Sum in its place, since that is where it has the bits of a stale marker.
+	// V has a native histogram's Count in its place.
 	// A stand-in's samples show as stale markers, but rank as samples.
 	V []float64
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/prometheus/prometheus/model/histogram"
 	promvalue "github.com/prometheus/prometheus/model/value"
 
 	"github.com/fanoutdb/fanout/internal/storage/chunk"
@@ -46,6 +47,7 @@ type merger struct {
 	copies  []pairs.Copy
 	decoded []decodedCopy // beside copies, and perhaps more
 	picks   []pairs.Pick
+	cursor  native.Cursor
 
 	// These are of a batch.
 	plainIDs, leaderIDs []ID
@@ -56,7 +58,7 @@ type merger struct {
 	runBytes                  int // of this series
 }
 
-// A decodedCopy has the samples of a copy in some times. A histogram has the value 1.
+// A decodedCopy has the samples of a copy in some times. A histogram has the value 1, or for the rule its count.
 type decodedCopy struct {
 	ts      []int64
 	vs      []float64
@@ -241,9 +243,23 @@ func (r *Reader) decodeCopies(around, times timeRange) error {
 		if err != nil {
 			return err
 		}
+		m.readCounts(d)
 		m.copies, samples = append(m.copies, pairs.Copy{Source: one.Source, Turns: r.view.turns.Of(one.Group), T: d.ts, V: d.vs}), samples+len(d.ts)
 	}
 	return nil
+}
+
+// readCounts gives the histograms of the copy that has just been decoded their counts, by which the rule tells whether they fall.
+func (m *merger) readCounts(d *decodedCopy) {
+	var h histogram.FloatHistogram
+	m.cursor.Reset(&m.any.series)
+	for i, n := 0, 0; i < len(d.isFloat); i++ {
+		if !d.isFloat[i] {
+			m.cursor.Seek(n)
+			m.cursor.ReadTotals(&h)
+			d.vs[i], n = h.Count, n+1
+		}
+	}
 }
 
 // decodeCopy reads some times of a stored series into number n of the merger's decoded. So many samples are in use beside them.

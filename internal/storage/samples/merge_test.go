@@ -85,7 +85,7 @@ func TestAnEvenLeaderIsReadAlone(t *testing.T) {
 		var rest float64 = end + 10_000
 		_, err := r.Stretches(id, 0, func(mint, maxt int64, _ *Reader) error { rest -= float64(maxt - mint); return nil })
 		require.NoError(t, err)
-		require.Less(t, rest, 4*60_000.0, "%s, only the birth and the gap need the rule", where)
+		require.Less(t, rest, 400_000.0, "%s, only the birth and the gap need the rule, and the 2 minutes after each in which a counter may catch up", where)
 		p.Cut(Checkpoint{Applied: 1})
 		require.NoError(t, p.Flush())
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/prometheus/prometheus/model/value"
 )
 
-// A Sample is a value or a stale marker. For a native histogram, V is its sum.
+// A Sample is a value or a stale marker. For a native histogram, V is its count.
 type Sample struct {
 	T int64
 	V float64
