@@ -10,9 +10,6 @@ type Stretch struct {
 // Lead returns how long before a window a Stretch with some MaxGap must begin, for Alone to hold.
 func Lead(maxGap int64) int64 { return 2*maxGap + catchUp }
 
-// Trail returns how long after a window the lead must last.
-func Trail(maxGap int64) int64 { return max(maxGap, Spacing) }
-
 // Alone reports whether the merged series has just the samples of s in [mint, maxt], so that no other copy need be read.
 //
 // s is of the sender that Turns.Leader names for mint, and from and until are the other results of that call. The series may
@@ -24,7 +21,7 @@ func (s Stretch) Alone(mint, maxt, from, until, others int64) bool {
 	switch {
 	case s.MaxGap > wait || s.MaxGap >= lookback || s.First > mint-Lead(s.MaxGap):
 		return false
-	case from > mint-Lead(s.MaxGap)-s.MaxGap || until <= maxt+Trail(s.MaxGap):
+	case from > mint-Lead(s.MaxGap)-s.MaxGap || until <= maxt+s.MaxGap:
 		return false
 	}
 	// Beyond its last sample, no other copy may have lasted, or be dated back by a takeover. Nor may its marker have become overdue.

@@ -132,12 +132,7 @@ func (m *Merger) look(t int64) (again int64) {
 	if plain.last.shows(t) && m.holds[len(m.holds)-1].reader == plain && h.last.T <= plain.last.T {
 		h.reader = plain
 	} else if len(m.holds) > 0 {
-		old := m.holds[len(m.holds)-1].reader
-		h.from = h.takesOver(old, t)
-		// A series that only a third sender has would end before that one's run begins.
-		if old.place == dead && old.Group == h.Group && (t-h.last.T < lookback || !slices.ContainsFunc(order, func(r *reader) bool { return r.last.shows(t) })) {
-			h.from = min(h.from, max(h.turns.heldFrom(h.begun, h.Sender, t), old.last.T+1))
-		}
+		h.from = h.takesOver(m.holds[len(m.holds)-1].reader, t)
 	}
 	again = latest
 	for i, r := range order {

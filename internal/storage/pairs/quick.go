@@ -124,7 +124,7 @@ func (m *Merger) followLeaders(copies []Copy, kind Kind, known, mint, maxt int64
 	return end, changesHands, ok
 }
 
-// takeOver returns the next leader, and its first event from the time at which it holds the series. It reports whether its
+// takeOver returns the next leader, and its first event from the time at which the lead passes. It reports whether its
 // samples just go on from there: the old leader, whose last event it is given, has died, and the new one has the series.
 func takeOver(copies []Copy, old *Copy, last int, at, end int64) (place, first int, until int64, ok bool) {
 	turns := old.Turns[old.Turns.search(at)-1:]
@@ -136,15 +136,10 @@ func takeOver(copies []Copy, old *Copy, last int, at, end int64) (place, first i
 	if first < len(c.T) {
 		end = c.T[first]
 	}
-	from := old.Turns.heldFrom(old.Turns.search(at), c.Sender, at)
-	early, _ := slices.BinarySearch(c.T, from)
-	if from <= old.T[last] || !c.goesOn(max(early-1, 0), first, Ordinary) || early == 0 || from-c.T[early-1] >= lookback {
-		return 0, 0, 0, false
-	}
-	ok = at-c.T[first-1] < lookback &&
+	ok = first > 0 && !value.IsStaleNaN(c.V[first-1]) && at-c.T[first-1] < lookback &&
 		c.T[first-1] <= old.T[last]+old.stepTo(last)+longestTakeover && (len(turns) == 1 || turns[1].From > end) &&
-		!slices.ContainsFunc(old.Turns.During(c.T[early-1], at), func(turn Turn) bool { return !slices.Contains(turn.Order, c.Sender) })
-	return place, early, until, ok
+		!slices.ContainsFunc(old.Turns.During(c.T[first-1], at), func(turn Turn) bool { return !slices.Contains(turn.Order, c.Sender) })
+	return place, first, until, ok
 }
 
 // stepTo is a reader's step once it has taken a sample, or 0 if that is not known.

@@ -1,9 +1,6 @@
 package pairs
 
-import (
-	"slices"
-	"sort"
-)
+import "sort"
 
 // A Turn lists the senders of a group that are alive from a time on, by how long they have been. The first leads.
 type Turn struct {
@@ -43,16 +40,3 @@ func (ts Turns) Leader(t int64) (sender Sender, from, until int64) {
 
 // These stand for no bound. They leave room for arithmetic.
 const earliest, latest int64 = -1 << 62, 1 << 62
-
-// heldFrom returns from when on a sender holds a series at t, by which so many turns have begun. A turn that passes the lead from a dead sender to a
-// standby is dated over Spacing after the old leader's last sample of any series. The standby's samples count from just after that.
-func (ts Turns) heldFrom(begun int, sender Sender, t int64) int64 {
-	if begun < 2 {
-		return t
-	}
-	old, turn := ts[begun-2], ts[begun-1]
-	if turn.From != t || turn.Order[0] != sender || slices.Contains(turn.Order, old.Order[0]) || !slices.Contains(old.Order, sender) {
-		return t
-	}
-	return max(t-Spacing, old.From+1)
-}

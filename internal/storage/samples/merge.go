@@ -157,7 +157,7 @@ func (r *Reader) isLoneLeader(id ID, around timeRange) bool {
 	one := &relatives[0]
 	life := around.clip(one.span.widened(0, madeWithin))
 	sender, _, until := r.view.turns.Of(one.Group).Leader(life.from)
-	return sender == one.Sender && until-pairs.Spacing > life.to
+	return sender == one.Sender && until > life.to
 }
 
 // readMerged is read for the merger's series. It looks for stretches if that is worth while, or it is told to.

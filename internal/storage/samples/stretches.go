@@ -190,7 +190,7 @@ func (r *relative) knows(other *relative) bool {
 // a place in the kin, or is of that place's family. isLast says that it has nothing after the part, as far as it has been read.
 func (r *Reader) aloneIn(l lead, id ID, place int, even chunk.Even, isLast bool, window timeRange) timeRange {
 	s := pairs.Stretch(even)
-	times := window.clip(timeRange{max(s.First, l.from+s.MaxGap) + pairs.Lead(s.MaxGap), l.until - pairs.Trail(s.MaxGap) - 1})
+	times := window.clip(timeRange{max(s.First, l.from+s.MaxGap) + pairs.Lead(s.MaxGap), l.until - s.MaxGap - 1})
 	if times.isEmpty() {
 		return times
 	}

@@ -93,16 +93,12 @@ func (j *judge) checkTarget(target string) {
 }
 
 // mayMix returns for how long a target may mix senders at some time. Where a slow sender's death is found late,
-// the series that both senders have change hands a scrape before the others. And a new leader's first scrape within the spacing
-// after the old one's last shows only for the series that the old one lacked.
+// the series that both senders have change hands a scrape before the others.
 func (j *judge) mayMix(at int64) int64 {
-	switch {
-	case j.fault != "dies" && j.fault != "restart" || at < j.from || at >= j.from+j.takeover():
-		return 0
-	case j.interval >= 30*Second:
+	if j.interval >= 30*Second && (j.fault == "dies" || j.fault == "restart") && j.from <= at && at < j.from+j.takeover() {
 		return j.interval + j.stride()
 	}
-	return (spacing+j.interval-1)/j.interval*j.interval + j.stride()
+	return 0
 }
 
 // checkSeries demands that a counter never falls, and that no sender delivers a series for longer than a takeover with nothing stored.

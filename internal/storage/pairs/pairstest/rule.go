@@ -197,14 +197,6 @@ func (m *merge) look(t int64) (again int64) {
 		if isDead && step > 0 && !hidden.Ends() && t-hidden.T <= runBack && hidden.T > old.last.T+step+30*Second {
 			h.from = hidden.T
 		}
-		// A standby that succeeds a dead leader holds the series from just after that one's last pulse, unless only a third sender has it.
-		isOthers := t-h.last.T >= lookback && slices.ContainsFunc(order, func(r *reader) bool { return r.shows(t) })
-		if turns := m.turnsBy(h.Group, t); len(turns) > 1 && old.Group == h.Group && !slices.Contains(living, old) && !isOthers {
-			before, turn := turns[len(turns)-2], turns[len(turns)-1]
-			if turn.From == t && turn.Order[0] == h.Sender && !slices.Contains(turn.Order, before.Order[0]) && slices.Contains(before.Order, h.Sender) {
-				h.from = min(h.from, max(t-spacing, before.From+1, old.last.T+1))
-			}
-		}
 	}
 	for i, r := range order {
 		wait, overdue := r.wait(), h.last.T
