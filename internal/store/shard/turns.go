@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/prometheus/model/labels"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/feed"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -17,7 +18,6 @@ import (
 	"github.com/fanoutdb/fanout/internal/storage/samples/index"
 	"github.com/fanoutdb/fanout/internal/store/shard/changes"
 	"github.com/fanoutdb/fanout/internal/store/shard/shardpb"
-	"github.com/fanoutdb/fanout/internal/base/version"
 )
 
 // Every shard gets the pulses of every HA sender, in the entry that has that sender's samples or in an earlier one.

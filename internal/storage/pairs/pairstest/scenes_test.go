@@ -374,3 +374,33 @@ func TestKnownASlowSeriesOfOneSenderShowsFromItsFirstSample(t *testing.T) {
 		known.Bug(t, "RE24", func(t known.T) { require.Equal(t, sent, strings.ReplaceAll(got, "b", "")) })
 	}
 }
+
+// A quantile is hashed, so the query node would have to guess the other spelling's shard.
+func TestKnownAnySpellingOfAQuantileShowsOnce(t *testing.T) {
+	c := scene{series: "x quantile=0.5", a: "0-120"}.cluster()
+	writeCopy(c, "x quantile=0.50", "b", "7-127")
+	got := read(t, c, "x quantile=0.50")
+	known.Bug(t, "XT1b", func(t known.T) { require.Empty(t, got) })
+}
+
+// The leader's copy has just fallen, as a gauge's does. The standby reads the counter 30 s later.
+func TestKnownATakeoverSoonAfterAResetFakesNoOther(t *testing.T) {
+	c := scene{aAway: "603-1500"}.cluster()
+	for at := int64(300); at < 900; at += 15 {
+		if c.Write(Sent{Sample: Sample{T: at * Second, V: float64((at - 30) % 500)}, Labels: seriesLabels("x", "b")}); at < 603 {
+			c.Write(Sent{Sample: Sample{T: at * Second, V: float64(at % 500)}, Labels: seriesLabels("x", "a")})
+		}
+	}
+	view := realViews(t, c)[Name("", seriesLabels("x", ""))].Within(600*Second, forever)
+	known.Bug(t, "XT4b", func(t known.T) { require.LessOrEqual(t, view[0].V, view[1].V) })
+}
+
+func TestKnownAnHourlyUpShowsOnlyTheScrapesThatSucceed(t *testing.T) {
+	c := &Cluster{}
+	writeCopy(c, "pulse", "a", "0-9000")
+	writeCopy(c, "pulse", "b", "7-9007")
+	writeCopy(c, "up", "a", "o1852 o5452")
+	writeCopy(c, "up", "b", "52 3652 7252")
+	got := read(t, c, "up")
+	known.Bug(t, "XT8b", func(t known.T) { require.NotContains(t, got, "o5452") })
+}
