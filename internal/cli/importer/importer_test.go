@@ -38,6 +38,7 @@ type cluster struct {
 	mu       sync.Mutex
 	requests int
 	refuse   func(request int) int // a status, or 0
+	stopAt   string                // the first request that has this series gets 400
 	reasons  []string
 	has      map[string][]bool
 }
@@ -54,7 +55,13 @@ func (c *cluster) send(_ context.Context, body []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.requests++
-	if code := c.refuse(c.requests); code != 0 {
+	code := c.refuse(c.requests)
+	if code == 0 && slices.ContainsFunc(request.Timeseries, func(s prompb.TimeSeries) bool {
+		return s.ToLabels(new(labels.ScratchBuilder), nil).String() == c.stopAt
+	}) {
+		code, c.stopAt = http.StatusBadRequest, ""
+	}
+	if code != 0 {
 		return &client.StatusError{Code: code, Message: "no", Header: http.Header{ingest.RefusedHeader: c.reasons}}
 	}
 	for _, s := range request.Timeseries {
@@ -84,9 +91,8 @@ func TestImportResumesAndSkipsNothing(t *testing.T) {
 		Cluster: Cluster{Stored: emptyServer(t), Send: c.send, Target: "a"}, Until: math.MaxInt64, State: filepath.Join(t.TempDir(), "state"), Since: math.MinInt64,
 		Labels: map[string]string{"i": "overruled", "site": "eu"}, Progress: func(float64) {}, Logger: quiet,
 	}
-	c.refuse = func(n int) int {
-		return map[int]int{2: http.StatusServiceUnavailable, senders + 4: http.StatusBadRequest}[n]
-	}
+	c.refuse = func(n int) int { return map[int]int{2: http.StatusServiceUnavailable}[n] }
+	c.stopAt = `{__name__="x", i="22", site="eu"}` // which is halfway, in whatever order the requests arrive
 	_, err = Run(t.Context(), cfg, []string{dir})
 	require.ErrorContains(t, err, "--skip-refused")
 
