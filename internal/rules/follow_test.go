@@ -167,7 +167,7 @@ func TestRulesGoOnThroughTheFinishOfAnUpgrade(t *testing.T) {
 		for _, selector := range []string{"x", "y", `ALERTS{alertname="Firing"}`} {
 			w.requireWhole(selector, began, 1)
 		}
-	}, 7008, 7012, 7041)
+	}, 7008, 7012, 7041, 7212)
 }
 
 // The backup has neither the record nor the groups' state.

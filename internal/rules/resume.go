@@ -45,7 +45,9 @@ func (g *group) resume(ctx context.Context) error {
 		if next := g.dueFollowing(whole.at, whole.interval); !g.placed() || next.After(g.due) {
 			g.due = next
 		}
-		if whole.left && !g.placed() { // Its readers have gone on without it, and another group may have stood in for it.
+		// Its readers have gone on without it, or another group may have stood in for it. But in a node's
+		// own record a group also seems to return when the node starts, and first gets it from the stores.
+		if whole.left && !g.placed() && (g.history.Succeeds || g.ruler.follower.agreed.Load() && g.history == g.ruler.historyOf(g.spec)) {
 			g.due = latest(g.due, g.firstDue())
 		}
 		g.stored = whole.at
