@@ -112,3 +112,36 @@ func checkKeptCache(t *testing.T, from harness.Release) {
 	require.EqualValues(t, steps, kept.Stats().CachedSteps)
 	require.Equal(t, ask(c.Via("query-0").Uncached()).Result(), kept.Result())
 }
+
+// Version 4 shows both senders' spelling of the bound.
+func TestAnUpgradeFromVersion4DropsTheCachedAnswersOfItsRuleForPairs(t *testing.T) {
+	t.Parallel()
+	const steps = 20
+	old := harness.Version4.Program(t)
+	c, start := harness.UpInstalled(t, old, t.TempDir(), "--stores=3", "--queries=1"), time.Now().Add(-time.Hour).Truncate(time.Minute)
+	for sender, bound := range map[string]string{"a": "1800000", "b": "1.8e+06"} {
+		c.Write(harness.Series(start, 15*time.Second, 4*steps, func(int) float64 { return 1 }, "b", "cluster", "c", "__replica__", sender, "le", bound)).OK()
+	}
+	ask := func(client harness.Client) (r harness.Response) {
+		harness.Eventually(t, func() error {
+			r = client.WithParam("stats", "all").QueryRange("count(b)", start, start.Add((steps-1)*time.Minute), time.Minute)
+			return r.Err()
+		})
+		return r
+	}
+	harness.Eventually(t, func() error {
+		ask(c.Via("query-0"))
+		time.Sleep(2 * time.Second) // The files are written each second.
+		replace(c, old, "query-0")
+		if r := ask(c.Via("query-0")); r.Stats().CachedSteps != steps || !strings.Contains(r.Body, `"2"]`) {
+			return fmt.Errorf("the last release has not kept its answer: %s", r.Body)
+		}
+		return nil
+	})
+	for _, node := range []string{"query-0", "store-0", "store-1", "store-2"} {
+		replace(c, harness.Program("fanout-quick"), node)
+		if body := ask(c.Via("query-0")).Body; node == "store-2" {
+			require.NotContains(t, body, `"2"]`)
+		}
+	}
+}
