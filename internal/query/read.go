@@ -67,7 +67,7 @@ func (n *Node) begin(ctx context.Context, p *plan.Plan, mint, maxt, end int64, o
 	case o.Strong && (o.Rule || n.isLarge()):
 		err = n.shareReadIndexes(ctx, read)
 	case o.Strong:
-		err = read.GetReadIndexes(ctx, n.Follows)
+		err = read.GetReadIndexes(ctx, n.ReadFollows)
 	case how.lowest:
 		read.Pin = view.LowestPin(demand)
 	default:

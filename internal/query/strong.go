@@ -68,7 +68,7 @@ func (n *Node) askForIndexes(read *dispatch.Read) error {
 	defer cancel()
 	read.Account = n.config.Pool.Open()
 	defer read.Account.Close()
-	err := read.GetReadIndexes(ctx, n.Follows)
+	err := read.GetReadIndexes(ctx, n.ReadFollows)
 	if err != nil && ctx.Err() != nil {
 		return failure.New(failure.Unavailable, "some shard has not confirmed its last write within %s: `fanout status` names it", longestIndexRound)
 	}

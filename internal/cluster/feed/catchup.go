@@ -52,16 +52,16 @@ func (w *Watcher) CatchUp(ctx context.Context) Mark { return w.CatchUpWith(ctx, 
 
 // CatchUpWith is CatchUp for only some shards, unless there are none.
 func (w *Watcher) CatchUpWith(ctx context.Context, shards topology.ShardSet) Mark {
-	w.mu.Lock()
-	r := w.nextRound
+	w.line.rounds.Lock()
+	r := w.line.nextRound
 	if r == nil {
 		r = &round{done: make(chan struct{})}
-		w.nextRound = r
+		w.line.nextRound = r
 		w.rounds <- r // It has room, since the last one has been taken.
 	}
 	r.all = r.all || shards.Len() == 0
 	r.only.Union(shards)
-	w.mu.Unlock()
+	w.line.rounds.Unlock()
 	select {
 	case <-r.done:
 		return r.mark
@@ -82,9 +82,9 @@ func (w *Watcher) runRounds() {
 			if due = due.Add(RoundGap); monotonic.Since(due) < 0 {
 				sleep.For(w.ctx, -monotonic.Since(due))
 			}
-			w.mu.Lock()
-			w.nextRound = nil
-			w.mu.Unlock()
+			w.line.rounds.Lock()
+			w.line.nextRound = nil
+			w.line.rounds.Unlock()
 			r.mark = w.catchUp(r)
 			close(r.done)
 		case <-w.ctx.Done():

@@ -37,10 +37,10 @@ func (w *Watcher) OwnView() *View {
 	if v := w.youngView(); v != nil && monotonic.Since(v.usedAt) < pollTime {
 		return v
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.wake()
-	return w.currentView()
+	return w.shareView(&w.line.nextOwnView, func() *View {
+		w.wake()
+		return w.currentView()
+	})
 }
 
 // wake ends idleness, or puts it off. The caller holds mu.

@@ -141,7 +141,7 @@ func (v *View) summarize(p *Pin, last *summary.Directory) {
 // Summaries is for a pin that has not come from a view. It returns those that the node has of some versions, which are by shard.
 func (w *Watcher) Summaries(layout *topology.Layout, versions []uint64) *summary.Directory {
 	all := make([]*summary.Summary, layout.Span())
-	w.mu.Lock()
+	w.lockForRead()
 	defer w.mu.Unlock()
 	for shard := range min(len(all), len(versions), len(w.shards)) {
 		all[shard] = w.shards[shard].summaries.get(versions[shard])

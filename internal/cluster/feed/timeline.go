@@ -140,12 +140,21 @@ func (w *Watcher) trace(s *store, sent, now time.Time) {
 // ones before the feed tells of that, but in a new era, or beyond the end of an old one. So it waits, for at most a Lease, until trace has judged one that it does not know.
 // The entries must be committed: if they are of that log, the node holds all replicas to them from then on.
 func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) bool {
+	return w.follows(ctx, w.mu.Lock, shard, Era{era, entries})
+}
+
+// ReadFollows is Follows for a read, which lets writes go first.
+func (w *Watcher) ReadFollows(ctx context.Context, shard int, era, entries uint64) bool {
+	return w.follows(ctx, w.lockForRead, shard, Era{era, entries})
+}
+
+func (w *Watcher) follows(ctx context.Context, lock func(), shard int, end Era) bool {
 	heard := func() bool {
-		w.mu.Lock()
+		lock()
 		defer w.mu.Unlock()
 		w.wake()
-		known, end := &w.shards[shard], Era{era, entries}
-		if known.timeline.End().ID != era && !known.timeline.Reaches(end) {
+		known := &w.shards[shard]
+		if known.timeline.End().ID != end.ID && !known.timeline.Reaches(end) {
 			return false
 		}
 		w.confirm(shard, end)
@@ -156,7 +165,7 @@ func (w *Watcher) Follows(ctx context.Context, shard int, era, entries uint64) b
 	}
 	ctx, cancel := context.WithTimeout(ctx, Lease)
 	defer cancel()
-	w.mu.Lock()
+	lock()
 	w.pollHolders(shard)
 	w.mu.Unlock()
 	for sleep.For(ctx, leastGap) && !heard() {

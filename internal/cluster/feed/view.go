@@ -154,9 +154,7 @@ func (w *Watcher) View() *View {
 	if v := w.youngView(); v != nil {
 		return v
 	}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.currentView()
+	return w.shareView(&w.line.nextView, w.currentView)
 }
 
 // HasCopies reports whether any shard has heard from an HA sender.

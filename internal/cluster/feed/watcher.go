@@ -43,10 +43,11 @@ type Watcher struct {
 
 	covering     atomic.Int64   // calls of Cover that are waiting
 	trustsClocks atomic.Bool    // every shard's clock is trusted, so Delivered has nothing to do
-	rounds       chan *round    // has nextRound, until that begins
+	rounds       chan *round    // has line.nextRound, until that begins
 	consulted    chan time.Time // has the time at which consult last asked, unless it is asking
 
 	held heldPins
+	line line
 
 	// These change only under mu. Reads and writes load them without it, or each would queue among the reports of all stores.
 	layout        atomic.Pointer[topology.Layout]
@@ -71,7 +72,6 @@ type Watcher struct {
 	clockAt     time.Time
 	changes     changeLog
 	directory   *summary.Directory // of the last view's pin
-	nextRound   *round             // nil if nobody waits for one
 
 	impatientUntil time.Time // no round waits for replicas to apply a write before then
 

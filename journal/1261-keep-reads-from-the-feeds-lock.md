@@ -1,0 +1,32 @@
+# Keep a pile of reads from the feed's lock
+
+This finds what [910](910-take-turns-at-a-query-nodes-cores.md) could not, and proves the guess of [1011](1011-take-shared-locks-off-a-reads-way.md).
+
+## Problem, and how we knew
+
+In the fault `pause-query`, a query node that woke to a pile of reads held its writes for up to 6 s, though no batch was slow on a store.
+A build with the race detector wrote all goroutines' stacks whenever a write had taken over 1.5 s. In one such dump over 550 waited for the feed's mutex: 288 reads that had found the view too old, and 197 that wanted to catch up.
+Among them stood the shards' queues of writes, which take that lock twice for each receipt and more to find a leader, and all polls of the stores.
+
+A view lasts 25 ms. Once the line is longer than that, each read that reaches its front builds another view, and every newcomer finds the last one too old, so the line feeds itself. The polls then lose their leases.
+
+## Choice
+
+All who need a view at one time share one, and one of them takes the lock. The next round of catching up has a lock of its own. Strong reads, which must take the feed's lock, wait at another first, so that only one of them is ever ahead of a write.
+
+All runs have the race detector and CI's flags, on a machine with a load of about 60 on 32 cores. Three cores rarely showed the fault that day, so two stand in for a busier machine. The load is then over the cluster's capacity, and some reads time out in every build.
+
+| | Cores | Slowest write, s | |
+| --- | --- | --- | --- |
+| Before | 3 | 2.3, 1.6, 3.3, 2.2, 0.9, 1.2, 1.9 | all passed |
+| Before | 2 | 7.3, 6.0 | The first took 42 s to heal. In the second a node counted all shards as lost for over a minute |
+| Only `View` shared | 2 | 3.2 | It healed within 6 s each time |
+| Only `View` shared | 3 | 1.2 | It failed, at a load of over 100: 5 reads timed out, and 19 answers lacked samples of 5 to 11 s before, which a pressed node may |
+
+## What failed
+
+At first a read's own view waited at the outer lock too. Writes got through, but up to 300 reads stood there, each for a view that had been built meanwhile. They now share it.
+
+## Left
+
+The cache's mutex had 130 reads at one place in another dump. No write or poll takes it.
