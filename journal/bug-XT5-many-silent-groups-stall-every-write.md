@@ -1,0 +1,11 @@
+# XT5: many silent groups stall every write (open)
+
+**Found by** a model that tested HA pairs.
+
+**How it shows.** 9,000 groups, from an exporter's label `cluster`, fall silent or are deleted. Another sender's writes stopped for 8 to 14 s on a busy machine, against 0.1 s, and some failed.
+
+**Cause.** `tidyGroups` and `turnsPart.erase` call `HasCopies` for each group inside `Apply`, and each call selects by a regular expression.
+
+**Proposed fix, not tried for lack of time.** Find the groups that have copies in one pass.
+
+**Test, expected to fail.** `shard.TestKnownADeletionSelectsNoMoreOftenForManyHAGroups` counts a deletion's allocations.
