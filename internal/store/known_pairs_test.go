@@ -110,7 +110,8 @@ func TestKnownExpiryLeavesAPairsWindowInsideRetentionAlone(t *testing.T) {
 		from, to := edge-30*minute, edge+hour
 		c.writeAll(steadily(1, from+3*second, to, 15*second, "x __replica__=a"), steadily(1, from+8*second, to, 15*second, "x __replica__=b"))
 		c.accept((*ingest.Router).ServeBackfill, steadily(1, from-3*second, to, 15*second, "x"))
-		c.sealAll()
+		c.change("late-window", "30s")
+		time.Sleep(20 * time.Second)
 		before = c.distinctAt(text, to)
 		c.change("retention", (time.Since(time.UnixMilli(edge)) - time.Minute).Truncate(time.Second).String())
 		time.Sleep(5 * time.Second)
@@ -219,7 +220,8 @@ func TestKnownCopiesThatAreHandedOverKeepTheirLeader(t *testing.T) {
 		}
 		c.change(settings.PlacementName, "hash")
 		scrape(then, then+10*minute)
-		c.sealAll()
+		c.change("late-window", "30s")
+		time.Sleep(20 * time.Second)
 		require.Equal(t, []float64{2}, c.distinctAt("x", then+8*minute))
 		earlier, fill := c.Stores[0].BackUp(t)
 		c.change(settings.PlacementName, "windows")
