@@ -110,14 +110,14 @@ func (n *node) handleProbes(mux *http.ServeMux, reason func(error) string) {
 	api.Handle(mux, func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set(placementHeader, n.current.Load().Placement())
 		fmt.Fprintln(w, "Fanout is Healthy.")
-	}, "GET /-/healthy")
+	}, "GET /-/healthy", "OPTIONS /-/healthy")
 	api.Handle(mux, func(w http.ResponseWriter, _ *http.Request) {
 		if err := n.ready(); err != nil {
 			http.Error(w, reason(err), http.StatusServiceUnavailable)
 			return
 		}
 		fmt.Fprintln(w, "Fanout is Ready.")
-	}, "GET /-/ready", "GET /ready") // The second is Mimir's.
+	}, "GET /-/ready", "OPTIONS /-/ready", "GET /ready", "OPTIONS /ready") // OPTIONS is HAProxy's default, and /ready is Mimir's.
 }
 
 // openUsers takes the users from the flags, or else from their file.

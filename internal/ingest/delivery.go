@@ -34,6 +34,7 @@ func (r *Router) deliver(samples *request) error {
 	d := samples.delivery
 	d.Tenant = samples.tenant.String()
 	r.seal.Delivered(d.Newest)
+	r.seal.Reached(d.Tenant, d.Queue, d.Newest)
 	r.tellWatcher(d)
 	return nil
 }

@@ -16,12 +16,17 @@ import (
 )
 
 type toldSeal struct {
+	noSeal
 	turnedAway int
+	heldBack   int
+	reached    []int64
 	delivered  []int64
 }
 
-func (s *toldSeal) TurnedAway()            { s.turnedAway++ }
-func (s *toldSeal) Delivered(newest int64) { s.delivered = append(s.delivered, newest) }
+func (s *toldSeal) TurnedAway()                              { s.turnedAway++ }
+func (s *toldSeal) HeldBack(string)                          { s.heldBack++ }
+func (s *toldSeal) Reached(_ string, _ uint64, newest int64) { s.reached = append(s.reached, newest) }
+func (s *toldSeal) Delivered(newest int64)                   { s.delivered = append(s.delivered, newest) }
 
 func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 	bubble.Test(t, func(t *testing.T) {
@@ -35,6 +40,7 @@ func TestTheSealHearsOnlyOfSendersAndOfTheClustersOwnRefusals(t *testing.T) {
 		_, err = c.router.Record(tenant.Scope{}, result, time.Now())
 		require.NoError(t, err)
 		require.Equal(t, []int64{now}, seal.delivered)
+		require.Equal(t, []int64{now}, seal.reached)
 
 		brokenOff := httptest.NewRecorder()
 		c.router.ServeWrite(brokenOff, httptest.NewRequest(http.MethodPost, "/", iotest.ErrReader(io.ErrUnexpectedEOF)))
@@ -65,5 +71,6 @@ func TestTheSealDoesNotWaitForATenantOverItsRate(t *testing.T) {
 		c.router.seal, c.router.tenants = seal, overItsRate{}
 		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", time.Now().UnixMilli(), 1)))
 		require.Zero(t, seal.turnedAway)
+		require.Equal(t, 1, seal.heldBack, "it waits only once that tenant's samples are nearly too late")
 	})
 }

@@ -69,12 +69,13 @@ func (r *Router) sinkOf(req *request, backfill bool) decode.Sink {
 	return r.relabeller(req.tenant).Before(req, &req.dropped)
 }
 
-// admitRate returns the cause of a 503 if a tenant is over its rate. The seal does not wait for such a sender.
+// admitRate returns the cause of a 503 if a tenant is over its rate.
 func (r *Router) admitRate(header http.Header, sender tenant.Scope, samples int, copies ...Copies) error {
 	wait, err := r.tenants.AdmitSamples(sender, samples, copies...)
 	if err == nil {
 		return nil
 	}
+	r.seal.HeldBack(sender.String())
 	header.Set("Retry-After", strconv.Itoa(int(math.Ceil(wait.Seconds()))))
 	return sendersFault{err}
 }

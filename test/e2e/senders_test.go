@@ -68,6 +68,9 @@ func TestThePathsOfOtherServersWork(t *testing.T) {
 	for _, path := range []string{"/ready", "/-/ready/", "/-/healthy/", "/metrics/", "/federate/", "/api/v1/label/a%2Fb/values/"} {
 		c.Get(path).OK()
 	}
+	for _, path := range []string{"/ready", "/-/ready", "/-/healthy"} {
+		c.Do(http.MethodOptions, path, nil).OK() // as HAProxy checks by default
+	}
 	require.Contains(t, c.Get("/metrics").OK().Body, "fanout_ready 1", "a prefix hides no path")
 	require.Contains(t, c.Do(http.MethodGet, `/api/v1/query?query="a;b"&note=c;d`, nil).OK().Body, `"a;b"`)
 	require.Contains(t, c.With("Content-Type", "application/x-www-form-urlencoded").Do(http.MethodPost, "/api/v1/query", []byte(`query="a;b"`)).OK().Body, `"a;b"`)

@@ -33,7 +33,8 @@ const (
 
 // A Gate follows one web config. It is safe for concurrent use.
 type Gate struct {
-	// SenderLimited is called for each write that is refused for the rate limit. Set it before the first request.
+	// SenderLimited is called for each write that is refused for the rate limit, and for each user that first
+	// passes while writes wait for their passwords' checks. Set it before the first request.
 	SenderLimited func()
 	// UserOf, unless it is nil, returns the user that has a bearer token, or "". Every request then needs a token or a password. Likewise.
 	UserOf func(token string) string
@@ -46,6 +47,7 @@ type Gate struct {
 // Open reads a web config, which must not be empty. With no path, everybody passes.
 func Open(path string, log *slog.Logger) (*Gate, error) {
 	g := &Gate{SenderLimited: func() {}, file: configFile{path: path, log: log, config: new(toolkit.Config)}, passwords: newPasswords(), limiter: rate.NewLimiter(rate.Inf, 0)}
+	g.passwords.keptSendersWaiting = func() { g.SenderLimited() }
 	if err := g.file.load(); err != nil {
 		return nil, err
 	}

@@ -258,6 +258,34 @@ func TestAClientThatIsNoLongerAllowedCannotResumeItsSession(t *testing.T) {
 	require.Error(t, get())
 }
 
+func TestTheSealHearsOfSendersThatWaitForTheirPasswords(t *testing.T) {
+	for password, reported := range map[string]bool{"secret": true, "guess": false} {
+		bubble.Test(t, func(t *testing.T) {
+			s, limited := mustOpen(t, withUser("a")), new(atomic.Bool)
+			s.SenderLimited = func() { limited.Store(true) }
+			s.passwords.compare = func(_, password []byte) error {
+				if time.Sleep(checkPatience * 2 / 3); !bytes.HasPrefix(password, []byte("secret")) {
+					return bcrypt.ErrMismatchedHashAndPassword
+				}
+				return nil
+			}
+			write := func(i int) {
+				r := httptest.NewRequest("POST", "/api/v1/write", nil)
+				r.SetBasicAuth("a", fmt.Sprint(password, i))
+				s.server.Handler.ServeHTTP(httptest.NewRecorder(), r)
+			}
+			write(0)
+			require.False(t, limited.Load(), "nobody has waited")
+			var senders sync.WaitGroup
+			for i := range 5 {
+				senders.Go(func() { write(1 + i) })
+			}
+			senders.Wait()
+			require.Equal(t, reported, limited.Load(), password)
+		})
+	}
+}
+
 func TestOnlyAWriteOverTheRateLimitIsReported(t *testing.T) {
 	s, limited := mustOpen(t, withUser("a")+"rate_limit: {interval: 1h, burst: 1}\n"), 0
 	s.SenderLimited = func() { limited++ }

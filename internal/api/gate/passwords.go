@@ -8,18 +8,22 @@ import (
 	"hash/maphash"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/common/config"
 	"golang.org/x/crypto/bcrypt"
 
 	"github.com/fanoutdb/fanout/internal/base/lru"
+	"github.com/fanoutdb/fanout/internal/ingest/turnaway"
 )
 
 const (
 	// checkPatience is how long a password that has not been seen waits for its turn.
 	checkPatience = time.Second
 	loginsKept    = 4096
+	// longestPause is how long after a 503 a sender may try again. It is vmagent's minute, with jitter.
+	longestPause = 75 * time.Second
 )
 
 var (
@@ -40,12 +44,17 @@ type passwords struct {
 	seed  maphash.Seed
 	lanes [256]chan struct{}
 	turn  chan struct{}
+
+	// keptSendersWaiting is called when a password proves right, soon after a write has missed its turn. Anybody can
+	// bring about the missed turn, but no stranger the call.
+	keptSendersWaiting func()
+	senderMissedTurn   atomic.Pointer[time.Time]
 }
 
 func newPasswords() *passwords {
 	p := &passwords{
 		right: lru.New[login, struct{}](loginsKept), wrong: lru.New[login, struct{}](loginsKept),
-		compare: bcrypt.CompareHashAndPassword, seed: maphash.MakeSeed(), turn: make(chan struct{}, 1),
+		compare: bcrypt.CompareHashAndPassword, seed: maphash.MakeSeed(), turn: make(chan struct{}, 1), keptSendersWaiting: func() {},
 	}
 	for i := range p.lanes {
 		p.lanes[i] = make(chan struct{}, 1)
@@ -72,6 +81,9 @@ func (p *passwords) check(r *http.Request, users map[string]config.Secret) error
 		case place <- struct{}{}:
 			defer func() { <-place }()
 		case <-ctx.Done():
+			if turnaway.IsSender(r) {
+				p.senderMissedTurn.Store(new(time.Now()))
+			}
 			return p.recall(l)
 		}
 	}
@@ -86,6 +98,9 @@ func (p *passwords) check(r *http.Request, users map[string]config.Secret) error
 	verdicts := p.wrong
 	if p.compare([]byte(hash), []byte(password)) == nil && known {
 		verdicts = p.right
+		if at := p.senderMissedTurn.Load(); at != nil && time.Since(*at) < longestPause {
+			p.keptSendersWaiting()
+		}
 	}
 	verdicts.Put(l, struct{}{}, 1)
 	return p.recall(l)

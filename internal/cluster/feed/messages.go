@@ -25,7 +25,7 @@ type poll struct {
 
 func (p poll) encode() []byte {
 	m := &feedpb.Poll{
-		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway, Quiet: p.quiet,
+		Epoch: p.epoch, Writable: p.Writable, TurnedAway: p.TurnedAway, Backlog: p.Backlog, Quiet: p.quiet,
 		WallClock: p.clocks.Wall, ShardsClock: p.clocks.Shards, Settings: p.settings.Brief().Proto(), PinAgeMillis: p.pinAge.Milliseconds(),
 	}
 	for shard, stamp := range p.since {
@@ -39,7 +39,7 @@ func decodePoll(b []byte) (p poll, err error) {
 	if err := wire.Unmarshal(b, &m); err != nil {
 		return poll{}, err
 	}
-	p = poll{epoch: m.Epoch, Writes: Writes{m.Writable, m.TurnedAway, map[int]int64{}}, clocks: Clocks{m.WallClock, m.ShardsClock}, since: map[int]int64{}, splitsKnown: map[int]int{}}
+	p = poll{epoch: m.Epoch, Writes: Writes{m.Writable, m.TurnedAway, m.Backlog, map[int]int64{}}, clocks: Clocks{m.WallClock, m.ShardsClock}, since: map[int]int64{}, splitsKnown: map[int]int{}}
 	for _, s := range m.Shards {
 		p.since[int(s.Shard)], p.TrustedClocks[int(s.Shard)] = s.Since, s.TrustedClock
 		p.splitsKnown[int(s.Shard)] = int(s.SplitsKnown)
@@ -54,6 +54,7 @@ type report struct {
 	epoch      uint64
 	clock      int64
 	turnedAway int64 // the latest Writes.TurnedAway of the pollers
+	backlog    int64 // and their latest Writes.Backlog
 	replicas   []Replica
 	pollers    map[string]int64 // the query nodes that hold a lease, each with its poll's Writes.Writable
 	quiet      map[string]int64 // by those, their polls' unless that is 0
@@ -65,7 +66,7 @@ type report struct {
 
 func (r report) encode() []byte {
 	m := &feedpb.Report{
-		Epoch: r.epoch, Clock: r.clock, TurnedAway: r.turnedAway, Pollers: r.pollers, Quiet: r.quiet, Settings: r.settings.Proto(),
+		Epoch: r.epoch, Clock: r.clock, TurnedAway: r.turnedAway, Backlog: r.backlog, Pollers: r.pollers, Quiet: r.quiet, Settings: r.settings.Proto(),
 		IgnoredFlags: convertTexts[[]byte](r.ignoredFlags), SetAside: convertTexts[[]byte](r.setAside),
 	}
 	for i := range r.replicas {
@@ -80,7 +81,7 @@ func decodeReport(b []byte) (r report, err error) {
 		return report{}, err
 	}
 	r = report{
-		epoch: m.Epoch, clock: m.Clock, turnedAway: m.TurnedAway, pollers: m.Pollers, quiet: m.Quiet, replicas: make([]Replica, len(m.Replicas)),
+		epoch: m.Epoch, clock: m.Clock, turnedAway: m.TurnedAway, backlog: m.Backlog, pollers: m.Pollers, quiet: m.Quiet, replicas: make([]Replica, len(m.Replicas)),
 		ignoredFlags: convertTexts[string](m.IgnoredFlags), setAside: convertTexts[string](m.SetAside),
 	}
 	r.settings, err = settings.FromProto(m.Settings)

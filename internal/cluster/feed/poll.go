@@ -100,7 +100,7 @@ func (w *Watcher) nextPoll(s *store, epoch uint64) poll {
 	s.askedAt = monotonic.Now()
 	w.stampRefusal()
 	p := poll{
-		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, map[int]int64{}},
+		epoch: epoch, Writes: Writes{w.writable, w.turnedAway, w.backlog, map[int]int64{}},
 		clocks: Clocks{w.now().UnixMilli(), w.shardsClock()}, settings: w.settings.Settings, since: map[int]int64{}, splitsKnown: map[int]int{}, pinAge: w.held.age(), quiet: w.quiet,
 	}
 	ask := func(shard int) {

@@ -48,7 +48,7 @@ type Publisher struct {
 type leaseholder struct {
 	epoch                uint64 // of its last poll
 	writable, turnedAway int64  // of that poll's Writes
-	quiet                int64
+	backlog, quiet       int64
 	pinAge               time.Duration
 	until                time.Time
 }
@@ -75,7 +75,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 	p.source.LearnSettings(poll.settings)
 
 	p.mu.Lock()
-	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.quiet, poll.pinAge, time.Now().Add(Lease)}
+	p.leaseholders[from] = leaseholder{poll.epoch, poll.Writable, poll.TurnedAway, poll.Backlog, poll.quiet, poll.pinAge, time.Now().Add(Lease)}
 	close(p.polled)
 	p.polled = make(chan struct{})
 	r := report{epoch: p.epoch, pollers: map[string]int64{}, quiet: map[string]int64{}}
@@ -87,6 +87,7 @@ func (p *Publisher) Serve(_ context.Context, from string, request []byte) ([]byt
 			}
 			pinAge = max(pinAge, l.pinAge)
 			r.turnedAway = max(r.turnedAway, l.turnedAway) // the asker may reach leaders that this one does not
+			r.backlog = max(r.backlog, l.backlog)
 		}
 	}
 	p.mu.Unlock()

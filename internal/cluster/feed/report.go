@@ -37,6 +37,7 @@ func (w *Watcher) takeReport(s *store, r report, sent time.Time) {
 	s.wall = wall.Round(0)
 	s.ignoredFlags, s.setAside = r.ignoredFlags, r.setAside
 	s.pollers, w.turnedAway = r.pollers, max(w.turnedAway, r.turnedAway)
+	w.backlog = max(w.backlog, r.backlog)
 	s.replicas = slices.DeleteFunc(r.replicas, func(r Replica) bool { return r.Shard >= topology.MaxShards })
 	r.replicas = s.replicas
 	s.last, s.forwardable, s.seenUntil = r, nil, s.leased

@@ -11,6 +11,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/settings"
 	"github.com/fanoutdb/fanout/internal/base/sleep"
 	"github.com/fanoutdb/fanout/internal/base/topology"
+	"github.com/fanoutdb/fanout/internal/cluster/feed/backlogs"
 	"github.com/fanoutdb/fanout/internal/cluster/summary"
 	"github.com/fanoutdb/fanout/internal/cluster/transport"
 )
@@ -67,6 +68,7 @@ type Watcher struct {
 	quiet       int64 // see SetQuiet
 	writable    int64 // follows heard, but not while a leader stalls writes
 	turnedAway  int64 // see Writes
+	backlog     int64 // likewise
 	stalledTill time.Time
 	clock       time.Time // View.clock, as of clockAt
 	clockAt     time.Time
@@ -82,6 +84,7 @@ type Watcher struct {
 	retention     heardRetention
 	settingsDoubt settingsDoubt
 	receipts      receipts
+	backlogs      backlogs.Tracker
 
 	summaryMemory summaryMemory
 

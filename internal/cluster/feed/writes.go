@@ -16,6 +16,8 @@ type Writes struct {
 	Writable int64
 	// TurnedAway is when some query node last gave a sender a 503 for a cause of the cluster's, by the shards' clock, or 0.
 	TurnedAway int64
+	// Backlog is when some query node last saw a backlog that the seal must wait for, likewise.
+	Backlog int64
 	// TrustedClocks has, by shard, a running copy of its clock if that is trusted, or else 0.
 	//
 	// After a restart of the whole cluster, the shards' clocks are set from wall clocks that may all be wrong. They are

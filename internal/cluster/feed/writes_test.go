@@ -153,3 +153,16 @@ func TestASenderMustAgreeWithTheClocksThatTheSealGoesBy(t *testing.T) {
 		})
 	}
 }
+
+func TestABacklogReachesAStoreThatItsNodeDoesNot(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		s := newSplit(t)
+		w := s.start("query-0", "query-0", map[string]string{"store-1": "store-1"})
+		s.start("query-1", "query-1", map[string]string{"store-1": "store-1", "store-2": "store-2"})
+		require.Zero(t, s.stores[2].heardWrites().Backlog)
+		w.noteBacklog()
+		heard := s.stores[2].heardWrites()
+		require.InDelta(t, s.stores[1].progress.SafeTime, heard.Backlog, 1000)
+		require.Zero(t, heard.TurnedAway, "for which all tenants' rules would wait")
+	})
+}

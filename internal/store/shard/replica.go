@@ -139,7 +139,7 @@ func (r *Replica) HearWrites(w feed.Writes) {
 		reading = max(reading, shown.stamp)
 	}
 	trusted := serving && r.group.Now() <= reading+feed.ClockSlack.Milliseconds()
-	r.machine.news.Add(seal.News{Writable: w.Writable, TurnedAway: w.TurnedAway, ClockTrusted: trusted})
+	r.machine.news.Add(seal.News{Writable: w.Writable, TurnedAway: max(w.TurnedAway, w.Backlog), ClockTrusted: trusted})
 }
 
 // ClockTrusted is false while the seal waits for the first timely write after a restart of the whole cluster.

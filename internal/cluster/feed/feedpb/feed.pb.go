@@ -34,6 +34,7 @@ type Poll struct {
 	Shards        []*ShardPoll           `protobuf:"bytes,7,rep,name=shards,proto3" json:"shards,omitempty"`
 	PinAgeMillis  int64                  `protobuf:"varint,8,opt,name=pin_age_millis,json=pinAgeMillis,proto3" json:"pin_age_millis,omitempty"`
 	Quiet         int64                  `protobuf:"varint,240,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Backlog       int64                  `protobuf:"varint,270,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -131,6 +132,13 @@ func (x *Poll) GetQuiet() int64 {
 	return 0
 }
 
+func (x *Poll) GetBacklog() int64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
+}
+
 type ShardPoll struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         uint32                 `protobuf:"varint,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -211,6 +219,7 @@ type Report struct {
 	IgnoredFlags  [][]byte               `protobuf:"bytes,7,rep,name=ignored_flags,json=ignoredFlags,proto3" json:"ignored_flags,omitempty"`
 	SetAside      [][]byte               `protobuf:"bytes,8,rep,name=set_aside,json=setAside,proto3" json:"set_aside,omitempty"`
 	Quiet         map[string]int64       `protobuf:"bytes,240,rep,name=quiet,proto3" json:"quiet,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Backlog       int64                  `protobuf:"varint,270,opt,name=backlog,proto3" json:"backlog,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,6 +315,13 @@ func (x *Report) GetQuiet() map[string]int64 {
 		return x.Quiet
 	}
 	return nil
+}
+
+func (x *Report) GetBacklog() int64 {
+	if x != nil {
+		return x.Backlog
+	}
+	return 0
 }
 
 type Replica struct {
@@ -1252,7 +1268,7 @@ var File_internal_cluster_feed_feedpb_feed_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\n" +
-	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xc5\x02\n" +
+	"'internal/cluster/feed/feedpb/feed.proto\x12\vfanout.feed\x1a0internal/base/settings/settingspb/settings.proto\"\xe0\x02\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x1a\n" +
 	"\bwritable\x18\x02 \x01(\x03R\bwritable\x12\x1f\n" +
@@ -1264,12 +1280,13 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12.\n" +
 	"\x06shards\x18\a \x03(\v2\x16.fanout.feed.ShardPollR\x06shards\x12$\n" +
 	"\x0epin_age_millis\x18\b \x01(\x03R\fpinAgeMillis\x12\x15\n" +
-	"\x05quiet\x18\xf0\x01 \x01(\x03R\x05quietJ\x04\b\x0f\x10\x10\"\x7f\n" +
+	"\x05quiet\x18\xf0\x01 \x01(\x03R\x05quiet\x12\x19\n" +
+	"\abacklog\x18\x8e\x02 \x01(\x03R\abacklogJ\x04\b\x0f\x10\x10\"\x7f\n" +
 	"\tShardPoll\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\x12#\n" +
 	"\rtrusted_clock\x18\x03 \x01(\x03R\ftrustedClock\x12!\n" +
-	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\xef\x03\n" +
+	"\fsplits_known\x18\x04 \x01(\rR\vsplitsKnown\"\x8a\x04\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x06R\x05epoch\x12\x14\n" +
 	"\x05clock\x18\x02 \x01(\x03R\x05clock\x12\x1f\n" +
@@ -1280,7 +1297,8 @@ const file_internal_cluster_feed_feedpb_feed_proto_rawDesc = "" +
 	"\bsettings\x18\x06 \x01(\v2\x19.fanout.settings.SettingsR\bsettings\x12#\n" +
 	"\rignored_flags\x18\a \x03(\fR\fignoredFlags\x12\x1b\n" +
 	"\tset_aside\x18\b \x03(\fR\bsetAside\x125\n" +
-	"\x05quiet\x18\xf0\x01 \x03(\v2\x1e.fanout.feed.Report.QuietEntryR\x05quiet\x1a:\n" +
+	"\x05quiet\x18\xf0\x01 \x03(\v2\x1e.fanout.feed.Report.QuietEntryR\x05quiet\x12\x19\n" +
+	"\abacklog\x18\x8e\x02 \x01(\x03R\abacklog\x1a:\n" +
 	"\fPollersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\x1a8\n" +

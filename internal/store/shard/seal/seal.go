@@ -31,7 +31,7 @@ const (
 // News is what an entry's leader had heard from query nodes; see feed.Writes.
 type News struct {
 	Writable     int64 // every shard took writes through this stamp; 0 if unknown
-	TurnedAway   int64 // when a query node last gave a sender a 503; 0 if never
+	TurnedAway   int64 // when a query node last gave a sender a 503, or saw a backlog that needs more time; 0 if never
 	ClockTrusted bool  // the shard's clock is new, or a sender has agreed with it since the whole cluster started
 }
 
@@ -59,7 +59,7 @@ func (h *Heard) Get() News {
 // cluster cannot take writes: a sender's queue is blocked by one stuck shard,
 // so its samples for every other shard are late too. After such a stall, or after
 // a query node has turned a sender away, the seal holds still until senders have tried
-// again. It then gains on its clock gradually, while they catch up.
+// again, and for as long as query nodes report a backlog. It then gains on its clock gradually.
 //
 // It also holds still while the shard's clock is not trusted, since a refusal cannot be taken back.
 // It always trails both the shard's clock and the wall clocks by the late window or more.
