@@ -182,6 +182,11 @@ func (a *entryWriter) activates(t int64) bool {
 }
 
 func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
+	if a.isBacklog(r.T) {
+		if reason, done, err := a.storeBacklog(r); done {
+			return reason, err
+		}
+	}
 	live := a.activates(r.T)
 	if isNew := !a.resolve(); isNew || live && a.db.Renew(a.id) {
 		reason, err := a.addSeries(isNew, live)
@@ -197,6 +202,10 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 			return a.refuseUnlessStored(r, reason)
 		}
 	}
+	return a.storeUnlessHeld(r)
+}
+
+func (a *entryWriter) storeUnlessHeld(r *write.Record) (write.Reason, error) {
 	if mayStore, reason, err := a.checkHold(r); !mayStore {
 		return reason, err
 	}
@@ -205,7 +214,7 @@ func (a *entryWriter) store(r *write.Record) (write.Reason, error) {
 
 // storeHeld is the rest of store, for a series that has an id and takes the record.
 func (a *entryWriter) storeHeld(r *write.Record) (write.Reason, error) {
-	if a.Backfill {
+	if a.Backfill || r.T < a.backlog.before && a.db.Renew(a.id) { // The summary has an open span only for active series.
 		a.summarizeBackfill(r.T)
 	}
 	result, err := a.append(r)

@@ -90,13 +90,16 @@ func (m *Machine) apply(e replica.Entry) (any, error) {
 	}
 	earliest, latest := m.present(e)
 	clockTrusted := a.sealNews.ClockTrusted || m.seal.IsNew()
+	stood := m.seal.Clock
 	m.advanceSeal(e, a.header, earliest)
 	a.advanceCold()
 	m.tombstones.follow(m.seal.Through)
 	m.endGraves()
 	a.maxAhead = latest + write.MaxAhead.Milliseconds() - e.Stamp
 	// The seal's clock stands still while senders cannot write, so an outage makes no series idle.
-	if began := m.period.began; m.period.advance(m.seal.Clock, m.settings.SeriesIdleAfter.Milliseconds()) {
+	began := m.period.began
+	newPeriod := m.period.advance(m.seal.Clock, m.settings.SeriesIdleAfter.Milliseconds())
+	if a.followBacklog(stood, earliest, newPeriod); newPeriod {
 		m.db.EndPeriod()
 		m.counts.endPeriod()
 		m.forgetHolds()

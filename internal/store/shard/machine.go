@@ -83,6 +83,7 @@ type Machine struct {
 	shorter   shorter
 	seal      seal.Seal
 	settling  seal.Settling
+	backlog   backlog
 	period    period
 	limiter   limiter
 	fence     fence

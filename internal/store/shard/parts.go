@@ -31,7 +31,7 @@ type part interface {
 
 // parts are always taken in this order, and each may rely on those before it.
 var parts = []part{
-	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, shorterPart{}, lapsePart{}, lineagePart{},
+	pastPart{}, timePart{}, hashesPart{}, settingsPart{}, shorterPart{}, lapsePart{}, backlogPart{}, lineagePart{},
 	changesPart{}, turnsPart{}, rulingsPart{}, ungroupedPart{}, electionsPart{}, ruleGroupsPart{}, tablePart{},
 	tombstonesPart{}, fencePart{}, exemplarsPart{}, holdsPart{}, coldPart{}, deletionPart{},
 }

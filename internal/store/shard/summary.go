@@ -19,7 +19,7 @@ import (
 // It is no part of the state, and no decision goes by it.
 //
 // A key with an active series has an open span: from the seal on, for ever. So a remote write to an active series needs
-// no look at its key. Only a series that becomes active, and a backfill, widen the summary. It shrinks by a *review* of
+// no look at its key. Only a series that becomes active, a backfill and a backlog widen the summary. It shrinks by a *review* of
 // all series, in the background: at the first end of a period in each hour, and after a deletion, a split or a load.
 type summarizer struct {
 	shown atomic.Pointer[summary.Summary]
@@ -106,7 +106,7 @@ func (a *entryWriter) summarizeActive() {
 	}
 }
 
-// summarizeBackfill is called before a backfill stores a sample of the current record's series, which has an id.
+// summarizeBackfill is called before a backfill, or a backlog, stores a sample of the current record's series, which has an id.
 func (a *entryWriter) summarizeBackfill(t int64) {
 	s, span := &a.summarizer, summary.Span{MinT: t, MaxT: t}
 	if last := &s.backfilled; !s.listens() || last.ok && last.id == a.id && last.span.Has(span) {

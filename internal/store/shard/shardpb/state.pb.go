@@ -55,17 +55,19 @@ type State struct {
 	Table         *placementpb.Change    `protobuf:"bytes,71,opt,name=table,proto3" json:"table,omitempty"`                             // likewise, from cluster version 4
 	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
-	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                              // the cluster version that the shard has reached
-	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                 // those that led to the shard, and then those of its children
-	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"` // if there has been one
-	Ungrouped     []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                           // the series whose latest sample came from no HA sender
-	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                         // by level; from cluster version 4
-	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                           // likewise
-	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                  // likewise
-	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                              // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
-	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                // likewise; only in the shard that decides the settings
-	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                    // likewise, once the cluster has had a local retention
-	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                  // from cluster version 5
+	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                                   // the cluster version that the shard has reached
+	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                      // those that led to the shard, and then those of its children
+	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`      // if there has been one
+	Ungrouped     []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                                // the series whose latest sample came from no HA sender
+	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                              // by level; from cluster version 4
+	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                                // likewise
+	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                       // likewise
+	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                                   // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
+	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                     // likewise; only in the shard that decides the settings
+	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                         // likewise, once the cluster has had a local retention
+	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                       // from cluster version 5
+	BacklogBefore int64                  `protobuf:"varint,270,opt,name=backlog_before,json=backlogBefore,proto3" json:"backlog_before,omitempty"` // from cluster version 5
+	BacklogBirths []*BacklogBirths       `protobuf:"bytes,271,rep,name=backlog_births,json=backlogBirths,proto3" json:"backlog_births,omitempty"`  // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,20 @@ func (x *State) GetCold() *Cold {
 func (x *State) GetHolds() *Holds {
 	if x != nil {
 		return x.Holds
+	}
+	return nil
+}
+
+func (x *State) GetBacklogBefore() int64 {
+	if x != nil {
+		return x.BacklogBefore
+	}
+	return 0
+}
+
+func (x *State) GetBacklogBirths() []*BacklogBirths {
+	if x != nil {
+		return x.BacklogBirths
 	}
 	return nil
 }
@@ -1391,6 +1407,66 @@ func (x *Period) GetElapsed() int64 {
 	return 0
 }
 
+type BacklogBirths struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Ends          int64                  `protobuf:"varint,1,opt,name=ends,proto3" json:"ends,omitempty"`
+	Hash          uint64                 `protobuf:"fixed64,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Series        int64                  `protobuf:"varint,3,opt,name=series,proto3" json:"series,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BacklogBirths) Reset() {
+	*x = BacklogBirths{}
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BacklogBirths) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BacklogBirths) ProtoMessage() {}
+
+func (x *BacklogBirths) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BacklogBirths.ProtoReflect.Descriptor instead.
+func (*BacklogBirths) Descriptor() ([]byte, []int) {
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *BacklogBirths) GetEnds() int64 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
+func (x *BacklogBirths) GetHash() uint64 {
+	if x != nil {
+		return x.Hash
+	}
+	return 0
+}
+
+func (x *BacklogBirths) GetSeries() int64 {
+	if x != nil {
+		return x.Series
+	}
+	return 0
+}
+
 type Expiry struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastStamp     int64                  `protobuf:"varint,1,opt,name=last_stamp,json=lastStamp,proto3" json:"last_stamp,omitempty"`
@@ -1410,7 +1486,7 @@ type Expiry struct {
 
 func (x *Expiry) Reset() {
 	*x = Expiry{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1422,7 +1498,7 @@ func (x *Expiry) String() string {
 func (*Expiry) ProtoMessage() {}
 
 func (x *Expiry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[16]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1435,7 +1511,7 @@ func (x *Expiry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Expiry.ProtoReflect.Descriptor instead.
 func (*Expiry) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{16}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Expiry) GetLastStamp() int64 {
@@ -1525,7 +1601,7 @@ type HiddenRange struct {
 
 func (x *HiddenRange) Reset() {
 	*x = HiddenRange{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1537,7 +1613,7 @@ func (x *HiddenRange) String() string {
 func (*HiddenRange) ProtoMessage() {}
 
 func (x *HiddenRange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[17]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1550,7 +1626,7 @@ func (x *HiddenRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HiddenRange.ProtoReflect.Descriptor instead.
 func (*HiddenRange) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{17}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *HiddenRange) GetBefore() int64 {
@@ -1577,7 +1653,7 @@ type ChangeLog struct {
 
 func (x *ChangeLog) Reset() {
 	*x = ChangeLog{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1665,7 @@ func (x *ChangeLog) String() string {
 func (*ChangeLog) ProtoMessage() {}
 
 func (x *ChangeLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[18]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1678,7 @@ func (x *ChangeLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeLog.ProtoReflect.Descriptor instead.
 func (*ChangeLog) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{18}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeLog) GetKept() []*Change {
@@ -1634,7 +1710,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1646,7 +1722,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[19]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1659,7 +1735,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{19}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Change) GetMinT() int64 {
@@ -1721,7 +1797,7 @@ type Label struct {
 
 func (x *Label) Reset() {
 	*x = Label{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1733,7 +1809,7 @@ func (x *Label) String() string {
 func (*Label) ProtoMessage() {}
 
 func (x *Label) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[20]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1746,7 +1822,7 @@ func (x *Label) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Label.ProtoReflect.Descriptor instead.
 func (*Label) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{20}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Label) GetName() []byte {
@@ -1773,7 +1849,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1861,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[21]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1874,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{21}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Lineage) GetNow() *Numbering {
@@ -1829,7 +1905,7 @@ type Copies struct {
 
 func (x *Copies) Reset() {
 	*x = Copies{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1917,7 @@ func (x *Copies) String() string {
 func (*Copies) ProtoMessage() {}
 
 func (x *Copies) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[22]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1930,7 @@ func (x *Copies) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copies.ProtoReflect.Descriptor instead.
 func (*Copies) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{22}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Copies) GetFloor() int64 {
@@ -1904,7 +1980,7 @@ type HAGroup struct {
 
 func (x *HAGroup) Reset() {
 	*x = HAGroup{}
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1916,7 +1992,7 @@ func (x *HAGroup) String() string {
 func (*HAGroup) ProtoMessage() {}
 
 func (x *HAGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[23]
+	mi := &file_internal_store_shard_shardpb_state_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1929,7 +2005,7 @@ func (x *HAGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HAGroup.ProtoReflect.Descriptor instead.
 func (*HAGroup) Descriptor() ([]byte, []int) {
-	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{23}
+	return file_internal_store_shard_shardpb_state_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *HAGroup) GetId() uint64 {
@@ -1964,7 +2040,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\x8d\v\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xfa\v\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -2004,7 +2080,9 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\aretired\x18x \x01(\fR\aretired\x12+\n" +
 	"\x06graces\x18y \x03(\v2\x13.fanout.shard.GraceR\x06graces\x12'\n" +
 	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04cold\x12*\n" +
-	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holdsJ\x04\bQ\x10R\"\x93\x02\n" +
+	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holds\x12&\n" +
+	"\x0ebacklog_before\x18\x8e\x02 \x01(\x03R\rbacklogBefore\x12C\n" +
+	"\x0ebacklog_births\x18\x8f\x02 \x03(\v2\x1b.fanout.shard.BacklogBirthsR\rbacklogBirthsJ\x04\bQ\x10R\"\x93\x02\n" +
 	"\x05Holds\x12\x14\n" +
 	"\x05pages\x18\a \x03(\rR\x05pages\x12\x10\n" +
 	"\x03has\x18\b \x03(\x06R\x03has\x12\x18\n" +
@@ -2093,7 +2171,11 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x06Period\x12\x14\n" +
 	"\x05began\x18\x01 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04last\x18\x02 \x01(\x03R\x04last\x12\x18\n" +
-	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"\xeb\x02\n" +
+	"\aelapsed\x18\x03 \x01(\x03R\aelapsed\"O\n" +
+	"\rBacklogBirths\x12\x12\n" +
+	"\x04ends\x18\x01 \x01(\x03R\x04ends\x12\x12\n" +
+	"\x04hash\x18\x02 \x01(\x06R\x04hash\x12\x16\n" +
+	"\x06series\x18\x03 \x01(\x03R\x06series\"\xeb\x02\n" +
 	"\x06Expiry\x12\x1d\n" +
 	"\n" +
 	"last_stamp\x18\x01 \x01(\x03R\tlastStamp\x12\x16\n" +
@@ -2155,7 +2237,7 @@ func file_internal_store_shard_shardpb_state_proto_rawDescGZIP() []byte {
 	return file_internal_store_shard_shardpb_state_proto_rawDescData
 }
 
-var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_store_shard_shardpb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*State)(nil),               // 0: fanout.shard.State
 	(*Holds)(nil),               // 1: fanout.shard.Holds
@@ -2173,28 +2255,29 @@ var file_internal_store_shard_shardpb_state_proto_goTypes = []any{
 	(*Settling)(nil),            // 13: fanout.shard.Settling
 	(*YoungWrite)(nil),          // 14: fanout.shard.YoungWrite
 	(*Period)(nil),              // 15: fanout.shard.Period
-	(*Expiry)(nil),              // 16: fanout.shard.Expiry
-	(*HiddenRange)(nil),         // 17: fanout.shard.HiddenRange
-	(*ChangeLog)(nil),           // 18: fanout.shard.ChangeLog
-	(*Change)(nil),              // 19: fanout.shard.Change
-	(*Label)(nil),               // 20: fanout.shard.Label
-	(*Lineage)(nil),             // 21: fanout.shard.Lineage
-	(*Copies)(nil),              // 22: fanout.shard.Copies
-	(*HAGroup)(nil),             // 23: fanout.shard.HAGroup
-	(*settingspb.Settings)(nil), // 24: fanout.settings.Settings
-	(*ha.State)(nil),            // 25: fanout.ha.State
-	(*rulestore.State)(nil),     // 26: fanout.rulestore.State
-	(*placementpb.Change)(nil),  // 27: fanout.placement.Change
-	(*ApplyHash)(nil),           // 28: fanout.shard.ApplyHash
-	(*ha.IdPage)(nil),           // 29: fanout.ha.IdPage
-	(*exemplarspb.List)(nil),    // 30: fanout.exemplars.List
-	(*Cold)(nil),                // 31: fanout.shard.Cold
-	(*placementpb.Row)(nil),     // 32: fanout.placement.Row
-	(*write.Stretch)(nil),       // 33: fanout.write.Stretch
-	(*placementpb.ID)(nil),      // 34: fanout.placement.ID
-	(*Range)(nil),               // 35: fanout.shard.Range
-	(*Numbering)(nil),           // 36: fanout.shard.Numbering
-	(*pairspb.Ledger)(nil),      // 37: fanout.pairs.Ledger
+	(*BacklogBirths)(nil),       // 16: fanout.shard.BacklogBirths
+	(*Expiry)(nil),              // 17: fanout.shard.Expiry
+	(*HiddenRange)(nil),         // 18: fanout.shard.HiddenRange
+	(*ChangeLog)(nil),           // 19: fanout.shard.ChangeLog
+	(*Change)(nil),              // 20: fanout.shard.Change
+	(*Label)(nil),               // 21: fanout.shard.Label
+	(*Lineage)(nil),             // 22: fanout.shard.Lineage
+	(*Copies)(nil),              // 23: fanout.shard.Copies
+	(*HAGroup)(nil),             // 24: fanout.shard.HAGroup
+	(*settingspb.Settings)(nil), // 25: fanout.settings.Settings
+	(*ha.State)(nil),            // 26: fanout.ha.State
+	(*rulestore.State)(nil),     // 27: fanout.rulestore.State
+	(*placementpb.Change)(nil),  // 28: fanout.placement.Change
+	(*ApplyHash)(nil),           // 29: fanout.shard.ApplyHash
+	(*ha.IdPage)(nil),           // 30: fanout.ha.IdPage
+	(*exemplarspb.List)(nil),    // 31: fanout.exemplars.List
+	(*Cold)(nil),                // 32: fanout.shard.Cold
+	(*placementpb.Row)(nil),     // 33: fanout.placement.Row
+	(*write.Stretch)(nil),       // 34: fanout.write.Stretch
+	(*placementpb.ID)(nil),      // 35: fanout.placement.ID
+	(*Range)(nil),               // 36: fanout.shard.Range
+	(*Numbering)(nil),           // 37: fanout.shard.Numbering
+	(*pairspb.Ledger)(nil),      // 38: fanout.pairs.Ledger
 }
 var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	10, // 0: fanout.shard.State.eras:type_name -> fanout.shard.Era
@@ -2202,44 +2285,45 @@ var file_internal_store_shard_shardpb_state_proto_depIdxs = []int32{
 	12, // 2: fanout.shard.State.seal:type_name -> fanout.shard.Seal
 	13, // 3: fanout.shard.State.settling:type_name -> fanout.shard.Settling
 	15, // 4: fanout.shard.State.period:type_name -> fanout.shard.Period
-	24, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
-	16, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
-	18, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
-	25, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
-	22, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
-	26, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
-	27, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
-	21, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
-	28, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
+	25, // 5: fanout.shard.State.settings:type_name -> fanout.settings.Settings
+	17, // 6: fanout.shard.State.expiry:type_name -> fanout.shard.Expiry
+	19, // 7: fanout.shard.State.changes:type_name -> fanout.shard.ChangeLog
+	26, // 8: fanout.shard.State.rulings:type_name -> fanout.ha.State
+	23, // 9: fanout.shard.State.copies:type_name -> fanout.shard.Copies
+	27, // 10: fanout.shard.State.rule_groups:type_name -> fanout.rulestore.State
+	28, // 11: fanout.shard.State.table:type_name -> fanout.placement.Change
+	22, // 12: fanout.shard.State.lineage:type_name -> fanout.shard.Lineage
+	29, // 13: fanout.shard.State.hash:type_name -> fanout.shard.ApplyHash
 	9,  // 14: fanout.shard.State.births:type_name -> fanout.shard.Birth
 	8,  // 15: fanout.shard.State.last_deletion:type_name -> fanout.shard.LastDeletion
-	29, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
+	30, // 16: fanout.shard.State.ungrouped:type_name -> fanout.ha.IdPage
 	7,  // 17: fanout.shard.State.tombstones:type_name -> fanout.shard.Tombstones
-	30, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
+	31, // 18: fanout.shard.State.exemplars:type_name -> fanout.exemplars.List
 	3,  // 19: fanout.shard.State.fence:type_name -> fanout.shard.Fence
 	2,  // 20: fanout.shard.State.graces:type_name -> fanout.shard.Grace
-	31, // 21: fanout.shard.State.cold:type_name -> fanout.shard.Cold
+	32, // 21: fanout.shard.State.cold:type_name -> fanout.shard.Cold
 	1,  // 22: fanout.shard.State.holds:type_name -> fanout.shard.Holds
-	32, // 23: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
-	4,  // 24: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
-	5,  // 25: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
-	33, // 26: fanout.shard.Fence.stretch:type_name -> fanout.write.Stretch
-	34, // 27: fanout.shard.Grave.key:type_name -> fanout.placement.ID
-	6,  // 28: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
-	35, // 29: fanout.shard.Birth.range:type_name -> fanout.shard.Range
-	14, // 30: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
-	17, // 31: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
-	19, // 32: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
-	20, // 33: fanout.shard.Change.shared:type_name -> fanout.shard.Label
-	36, // 34: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
-	36, // 35: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
-	23, // 36: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
-	37, // 37: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	16, // 23: fanout.shard.State.backlog_births:type_name -> fanout.shard.BacklogBirths
+	33, // 24: fanout.shard.Fence.rows:type_name -> fanout.placement.Row
+	4,  // 25: fanout.shard.Fence.graves:type_name -> fanout.shard.Grave
+	5,  // 26: fanout.shard.Fence.standing:type_name -> fanout.shard.Standing
+	34, // 27: fanout.shard.Fence.stretch:type_name -> fanout.write.Stretch
+	35, // 28: fanout.shard.Grave.key:type_name -> fanout.placement.ID
+	6,  // 29: fanout.shard.Standing.heard:type_name -> fanout.shard.Progress
+	36, // 30: fanout.shard.Birth.range:type_name -> fanout.shard.Range
+	14, // 31: fanout.shard.Settling.young:type_name -> fanout.shard.YoungWrite
+	18, // 32: fanout.shard.Expiry.pending:type_name -> fanout.shard.HiddenRange
+	20, // 33: fanout.shard.ChangeLog.kept:type_name -> fanout.shard.Change
+	21, // 34: fanout.shard.Change.shared:type_name -> fanout.shard.Label
+	37, // 35: fanout.shard.Lineage.now:type_name -> fanout.shard.Numbering
+	37, // 36: fanout.shard.Lineage.recent:type_name -> fanout.shard.Numbering
+	24, // 37: fanout.shard.Copies.groups:type_name -> fanout.shard.HAGroup
+	38, // 38: fanout.shard.HAGroup.ledger:type_name -> fanout.pairs.Ledger
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_store_shard_shardpb_state_proto_init() }
@@ -2249,14 +2333,14 @@ func file_internal_store_shard_shardpb_state_proto_init() {
 	}
 	file_internal_store_shard_shardpb_cold_proto_init()
 	file_internal_store_shard_shardpb_entry_proto_init()
-	file_internal_store_shard_shardpb_state_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_store_shard_shardpb_state_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_store_shard_shardpb_state_proto_rawDesc), len(file_internal_store_shard_shardpb_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
