@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/fanoutdb/fanout/internal/base/budget"
+	"github.com/fanoutdb/fanout/internal/cluster/leader"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
 )
@@ -21,6 +23,10 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 	ctx, cancel := context.WithTimeout(l.router.ctx, max(time.Until(deadline), shortestAttempt))
 	defer cancel()
 	way := l.router.leaders.To(l.shard).From(l.seat)
+	if !l.backfill {
+		ctx, cancel = way.WhileQuorum(ctx)
+		defer cancel()
+	}
 	err = way.Attempt(ctx, &l.leader, func(ctx context.Context) error {
 		var account *budget.Account
 		defer func() { account.Close() }()
@@ -65,6 +71,12 @@ func (l *shardQueue) send(deadline time.Time) (receipt write.Receipt, err error)
 			l.shortenBatch(batchLength(l.batch))
 		}
 	})
+	if cause := context.Cause(ctx); err != nil && errors.Is(cause, leader.ErrNoQuorum) {
+		if errors.Is(err, context.Canceled) { // Any other error says more.
+			err = cause
+		}
+		l.failSenders(err)
+	}
 	return receipt, err
 }
 

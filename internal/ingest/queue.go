@@ -109,6 +109,21 @@ func (l *shardQueue) run() {
 	}
 }
 
+// failSenders fails all parts but the results of rules. Prometheus would take a longer wait for slowness. It would then
+// add connections, for which it must empty its queue within a minute, or drop it.
+func (l *shardQueue) failSenders(err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fail := func(p *part) bool {
+		if p.request.ruler {
+			return false
+		}
+		l.finish(p, write.Receipt{}, err)
+		return true
+	}
+	l.batch, l.queue = slices.DeleteFunc(l.batch, fail), slices.DeleteFunc(l.queue, fail)
+}
+
 // noteProblem follows each attempt. If a backfill's was only cut short, the one before may have said why it takes so long, such as for a bucket.
 func (l *shardQueue) noteProblem(err error) {
 	if cutShort := errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded); !cutShort || !l.backfill || l.problem == nil {

@@ -322,7 +322,7 @@ func (g *Group) publish() {
 		s.Holders = topology.CommittedTo(holders)
 	}
 	s.Unaware = g.log.configuration().unaware()
-	s.Risk, s.ErasedThrough = g.whyAtRisk(), g.erasedThrough
+	s.Risk, s.Alone, s.ErasedThrough = g.whyAtRisk(), g.isAlone(), g.erasedThrough
 	s.SyncTime, s.SlowDisk = g.core.syncs.median, g.hasSlowDisk()
 	s.Leader = s.Serving && g.leads() && g.appliedTerm == g.log.term
 	if p := g.core.peerByID(g.leader); p != nil {

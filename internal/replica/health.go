@@ -155,9 +155,13 @@ func (g *Group) whyAtRisk() string {
 	if name := g.cutFrom(0); name != "" {
 		return fmt.Sprintf("its link to %s is down, so the shard cannot spare its third store", name)
 	}
-	holders := g.log.configuration().holders
-	if g.phase == joined && !slices.ContainsFunc(holders, func(name string) bool { return name != g.core.name && g.core.unheardFor(name) < silence }) {
+	if g.isAlone() {
 		return "it is out of touch with all other stores of the shard"
 	}
 	return ""
+}
+
+func (g *Group) isAlone() bool {
+	holders := g.log.configuration().holders
+	return g.phase == joined && !slices.ContainsFunc(holders, func(name string) bool { return name != g.core.name && g.core.unheardFor(name) < silence })
 }

@@ -157,6 +157,7 @@ type Status struct {
 	SafeTime int64
 	Problem  string // for people: why it does not serve, or the shard takes no writes
 	Risk     string // for people: why the shard could not spare a store, although this replica is well
+	Alone    bool   // it is out of touch with all other holders, so it can commit nothing even if it still leads
 	// Voters is 2 while a silent replica has lost its vote, and the shard needs both others.
 	Voters int
 	// History is the same on replicas that have the same history of the shard (history.go), or 0 if it has none yet.

@@ -93,7 +93,7 @@ func (n *Node) handleLeader(ctx context.Context, request []byte) ([]byte, error)
 	}
 	r.CheckLeader(ctx)
 	switch status := r.Status(); {
-	case status.Leader:
+	case status.Leader && !status.Alone:
 		return []byte(n.config.Name), nil
 	case status.LeaderName == "" && status.Problem != "":
 		return nil, failure.New(failure.Unavailable, "%s: %s", n.config.Name, status.Problem)
