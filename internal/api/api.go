@@ -126,6 +126,7 @@ func New(cfg Config) *http.ServeMux {
 	offer(s, methodReads, func(of tenant.Scope) readership.Reads { return s.Query.Readership.Of(of) })
 	offer(s, methodSenders, s.Ingest.Senders)
 	offer(s, methodUsage, s.usageOf)
+	s.Server.Handle(methodFitness, s.serveFitness)
 	s.offerExemplars()
 	s.routes()
 	return s.mux

@@ -89,6 +89,8 @@ type ClusterStatus struct {
 	UnbornShards []int `json:"unbornShards,omitempty"`
 	// SilentQueryNodes names the topology's query nodes that this one does not hear.
 	SilentQueryNodes []string `json:"silentQueryNodes,omitempty"`
+	// PeerProblems says, by query node, why one that it hears could not take its place.
+	PeerProblems map[string]string `json:"peerProblems,omitempty"`
 	// SealAheadSeconds is how far the highest seal of any shard is past that node's clock, if it is.
 	SealAheadSeconds float64 `json:"sealAheadSeconds,omitempty"`
 	// AlertProblems says, by query node, why alerts reach no Alertmanager.
@@ -190,6 +192,7 @@ func (s *server) collectHealth(metrics chan<- prometheus.Metric) {
 
 func (s *server) clusterStatus(c *call) error {
 	status := s.cluster()
+	status.PeerProblems = s.peerProblems(c.Context(), status)
 	status.Settings.RetentionNotes = s.retentionNotes(c.tenants)
 	if !c.tenants.IsZero() { // These may name other tenants.
 		status.AlertProblems, status.Settings.Tenant = nil, ""

@@ -231,6 +231,16 @@ func TestStatusFailsWhileAQueryNodeIsDown(t *testing.T) {
 	awaitUnsafe(t, c.Client, "do not answer.*query-1")
 }
 
+func TestStatusFailsWhileAnotherQueryNodeIsNotReady(t *testing.T) {
+	t.Parallel()
+	c := harness.UpShifted(t, "--stores", "3", "--queries", "2")
+	awaitWhole(t, c)
+	c.ShiftClocks(time.Hour, "query-1")
+	awaitUnsafe(t, c.Via("query-0"), "query-1 cannot stand in.*clock")
+	c.ShiftClocks(0, "query-1")
+	awaitWhole(t, c)
+}
+
 func TestAFullDiskClosesBothGates(t *testing.T) {
 	t.Parallel()
 	disk := t.TempDir()

@@ -68,7 +68,10 @@ func printStatus(w io.Writer, c api.ClusterStatus, most int) (healthy bool) {
 	if len(c.SilentQueryNodes) > 0 {
 		fmt.Fprintf(table, "These query nodes do not answer, so the others cannot be spared: %s\n", oneLine(strings.Join(c.SilentQueryNodes, ", ")))
 	}
-	if healthy = len(h.Whole) == c.Shards && len(h.Moving) == 0 && len(c.SilentQueryNodes) == 0 && c.NodeProblem == "" && !stalled && c.SealAheadSeconds == 0; healthy {
+	for _, name := range slices.Sorted(maps.Keys(c.PeerProblems)) {
+		fmt.Fprintf(table, "%s cannot stand in for the other query nodes: %s\n", oneLine(name), oneLine(c.PeerProblems[name]))
+	}
+	if healthy = len(h.Whole) == c.Shards && len(h.Moving) == 0 && len(c.SilentQueryNodes)+len(c.PeerProblems) == 0 && c.NodeProblem == "" && !stalled && c.SealAheadSeconds == 0; healthy {
 		fmt.Fprintf(table, "All %d shards have a leader and %d replicas.\n", c.Shards, topology.Replicas)
 	}
 	return healthy
