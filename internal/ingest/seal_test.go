@@ -16,7 +16,6 @@ import (
 )
 
 type toldSeal struct {
-	noSeal
 	turnedAway int
 	heldBack   int
 	reached    []int64
