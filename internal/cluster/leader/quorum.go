@@ -46,7 +46,7 @@ func (l Link) WhileQuorum(ctx context.Context) (context.Context, context.CancelF
 func (l Link) isLeaderless(ctx context.Context, holders, silent []string) bool {
 	asked, patience := slices.DeleteFunc(slices.Clone(holders), func(name string) bool { return slices.Contains(silent, name) }), RollCallTimeout
 	if len(asked) == 0 {
-		asked, patience = holders, Patience
+		asked, patience = slices.Concat(holders, holders), Patience // The first call may fail with an old link, so a new one has the last word.
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
