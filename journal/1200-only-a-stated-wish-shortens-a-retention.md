@@ -44,4 +44,4 @@ The first 2,001 fresh seeds of the test below had four failures:
 
 ## Tests
 
-`TestOnlyAStatedWishShortensARetention` in `internal/store` plays edits, slips, restarts, commands, renamings and restores on real stores and real files. It judges the floors that a read would go by, and wants the log line and the notice for each fall. It writes no samples: that only hidden samples are deleted is the matter of `internal/store/shard`'s tests.
+`TestOnlyAStatedWishShortensARetention` in `internal/store` plays edits, slips, restarts, commands, renamings and restores on real stores and real files. It judges the floors that a read would go by, and wants the log line and the notice for each fall. After those two fixes it passed on 2,001 other seeds, from 200,000 on. Eight flaws that were planted by edits of the source each failed it, one only after it had got a step that cuts just after an edit. It writes no samples: that only hidden samples are deleted is the matter of `internal/store/shard`'s tests.
