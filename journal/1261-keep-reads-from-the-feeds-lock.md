@@ -21,11 +21,16 @@ All runs have the race detector and CI's flags, on a machine with a load of abou
 | Before | 3 | 2.3, 1.6, 3.3, 2.2, 0.9, 1.2, 1.9 | all passed |
 | Before | 2 | 7.3, 6.0 | The first took 42 s to heal. In the second a node counted all shards as lost for over a minute |
 | Only `View` shared | 2 | 3.2 | It healed within 6 s each time |
-| Only `View` shared | 3 | 1.2 | It failed, at a load of over 100: 5 reads timed out, and 19 answers lacked samples of 5 to 11 s before, which a pressed node may |
+| Only `View` shared | 3 | 1.2 | It failed, at a load of over 100: 5 reads timed out, and 19 answers lacked samples of 5 to 11 s before, as below |
+| All reads apart | 3 | 1.7, 1.3 | Both failed by such answers alone |
+| **And no stale steps for the pile** | 3 | 1.9 | Passed |
 
 ## What failed
 
 At first a read's own view waited at the outer lock too. Writes got through, but up to 300 reads stood there, each for a view that had been built meanwhile. They now share it.
+
+With the lock out of the way, the pile reached admission within seconds, and the lane of light reads counted as pressed from about 2 to 7 s after the node woke; a temporary log showed that. A pressed node may serve steps that are 20 s stale, so three runs in a row lacked samples of over 5 s before.
+The mutex had hidden that by letting few reads through. A node that is waking already refuses nothing for its pile, and now it serves nothing stale for it either. If it wakes into a real overload, it computes more for those 15 s.
 
 ## Left
 

@@ -6,8 +6,8 @@
 
 **Cause.** Hundreds of reads waited for the feed's mutex, and each poll and batch of writes waited behind them several times.
 
-**Fix.** Reads share the building of a view, and otherwise wait apart. [1261](1261-keep-reads-from-the-feeds-lock.md) has the trace and the runs.
+**Fix.** Reads share the building of a view, and otherwise wait apart. The pile then made the node serve stale steps as in an overload, which it no longer does while it wakes. [1261](1261-keep-reads-from-the-feeds-lock.md) has the trace and the runs.
 
 **Cost.** An allocation for each view that is too old, and a second lock for a strong read.
 
-**Test.** `feed.TestAPileOfReadsWaitsApartFromPollsAndWrites`.
+**Tests.** `feed.TestAPileOfReadsWaitsApartFromPollsAndWrites` and `admit.TestThePileOfAPauseExcusesNoStaleStep`.

@@ -97,4 +97,7 @@ func (n *Node) affordsCatchUp(polled int) bool {
 
 func (n *Node) isLarge() bool { return n.Layout().Len() >= largeCluster }
 
-func (n *Node) pressed() bool { return n.queue.PressedWithin(2 * time.Second) }
+// pressedMemory is how long a sign counts that the stores have no room to spare.
+const pressedMemory = 2 * time.Second
+
+func (n *Node) pressed() bool { return n.queue.PressedWithin(pressedMemory) }

@@ -93,7 +93,7 @@ func (n *Node) Sources(read *dispatch.Read) root.Sources {
 	}
 	return root.Sources{Stores: read, Cache: n.cache, AwaitCore: awaitCore, Sharer: n.sharer, Skipper: n.skipper, Reader: cache.Reader{
 		Tenants: read.Tenants, Rule: read.Request.Rule, Arrived: monotonic.Now(), View: read.View, Demand: read.Demand, Account: read.Account,
-		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.pressed(),
+		Pin: *read.Pin, Newest: n.View, Watermark: read.Mark.Watermark, Follow: read.Request.Follow, Pressed: n.queue.MayServeStale(pressedMemory),
 		Payer: read.Payer, Trace: read,
 	}}
 }

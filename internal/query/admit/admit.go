@@ -45,6 +45,7 @@ type Queue struct {
 	processorTime func() time.Duration // of this process
 	yield         func()               // runtime.Gosched, but for tests
 	pressed       atomic.Int64         // when a standing queue was last found long, in Unix nanoseconds
+	pressedAwake  atomic.Int64         // likewise, but not just after a pause
 	readAt        atomic.Int64         // when a read last asked to begin, likewise
 	gaveWay       prometheus.Counter
 

@@ -572,6 +572,18 @@ func TestAPauseIsNoOverloadInAnyQueue(t *testing.T) {
 	}
 }
 
+func TestThePileOfAPauseExcusesNoStaleStep(t *testing.T) {
+	for since, may := range map[time.Duration]bool{0: false, wakingTime: true} {
+		onNode(t, func(t *testing.T, n *node) {
+			n.wakeAfter(time.Minute)
+			time.Sleep(since)
+			n.refused(n.sendMany(200, func(int) *read { return from("a", 40*ms) })...)
+			require.True(t, n.PressedWithin(time.Minute))
+			require.Equal(t, may, n.MayServeStale(time.Minute))
+		})
+	}
+}
+
 // With no pause, or long after one, the node is itself again 10 s after an excess has ended.
 func TestASuddenExcessOfRepliesIsSoonOver(t *testing.T) {
 	for pause, since := range map[time.Duration]time.Duration{0: 0, time.Minute: wakingTime} {

@@ -61,6 +61,12 @@ func (q *Queue) wasPaused(now time.Time) bool {
 	return gap-used >= shortestPause && 5*used < gap*time.Duration(load.Cores())
 }
 
+// MayServeStale reports whether the stores have had no room to spare in the last d, by more than the pile that a pause has left.
+// That pile presses every lane for a few seconds, also in a cluster with room, where a sample must show within 5 s.
+func (q *Queue) MayServeStale(d time.Duration) bool {
+	return time.Since(time.Unix(0, q.pressedAwake.Load())) < d
+}
+
 func (q *Queue) isWaking(now time.Time) bool {
 	return q.wasPaused(now) || now.Sub(q.wokeAt) < wakingTime
 }

@@ -75,13 +75,16 @@ func (q *Queue) reviewLane(l *lane, site []lane, now time.Time) {
 		cold = q.backlog(site, now)
 	}
 	pressed := float64(heldUp) >= max(l.rate(now)*pressedWait.Seconds(), pressedGroups) // so freshness gives way first
-	if len(l.waiting) > largestPile || !q.isWaking(now) {
+	waking := len(l.waiting) <= largestPile && q.isWaking(now)
+	if !waking {
 		pressed = l.refuse(now, cold) || pressed
 	} else if l.class == startLane || l.class == quickStartLane { // It is slow on purpose.
 		pressed = false
 	}
 	if pressed && l.class != memoryLane {
-		q.pressed.Store(now.UnixNano())
+		if q.pressed.Store(now.UnixNano()); !waking {
+			q.pressedAwake.Store(now.UnixNano())
+		}
 	}
 }
 
