@@ -18,11 +18,14 @@ Only the last was built. The others were rejected by argument.
 
 ## Choice
 
-[HISTORY.md](../internal/replica/HISTORY.md#a-machine-that-wakes-out-of-date) has the four rules.
+[HISTORY.md](../internal/replica/HISTORY.md#a-machine-that-wakes-out-of-date) has the five rules.
 
 **Cost.** A learner with one broken link gets no vote, if it has not heard that voter since its own start. A store that reboots waits while its two peers know each other under different marks, unless the newcomer is still polling. Some polls take another round trip. Reports grow by about 25 bytes for each other store of their shards.
 
 ## What failed
+
+Fresh seeds of `TestSimulationOfNamesakes` broke the first version twice, at 163 and 183. A learner had met both machines, and was promoted by a report from before the second. That one had taken the learner's count for news of a predecessor, since it had no vote.
+It now remembers that, and polls again if such a store stands or leads by a vote that its own log lacks.
 
 The first version of each rule was too strict, and existing tests showed it.
 

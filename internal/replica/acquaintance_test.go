@@ -84,6 +84,14 @@ func TestAReplacedMachineFindsNoPeerThatHasNotMetItsSuccessor(t *testing.T) {
 	}
 }
 
+// The old machine takes the name back through b. c gets its vote by a report from before it met the successor, which b has not told.
+func TestALearnerThatHasMetBothMachinesElectsNeitherAlone(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{163, 183} {
+		simulateNamesakes(t, seed)
+	}
+}
+
 func TestAStoreSaysThatItsPeersKnowDifferentMachines(t *testing.T) {
 	t.Parallel()
 	w, a, _, c := busyWorld(t, 1)

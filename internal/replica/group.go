@@ -229,6 +229,10 @@ func (g *Group) step(from *peer, m *raftpb.Message, age int) error {
 	if g.steer(); g.raft == nil {
 		return nil
 	}
+	if g.leadsForNamesake(from.name, m) {
+		g.core.yieldToNamesake(from.name, true, nil)
+		return nil
+	}
 	kind := m.GetType()
 	fromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if age < silenceTicks && fromLeader && m.GetTerm() >= g.log.term {

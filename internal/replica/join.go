@@ -65,6 +65,8 @@ type rejoin struct {
 	// earlier one. It is known from a mark, or else from a conclusive poll.
 	bornThrough uint64
 	heardOf     configuration // see newestConfiguration
+	// metOthers are stores that had no vote when they told of another process under this name; see leadsForNamesake.
+	metOthers []string
 	repair
 }
 

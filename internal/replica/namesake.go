@@ -3,6 +3,8 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/fanoutdb/fanout/internal/replica/replicapb"
 )
 
@@ -117,6 +119,9 @@ func (c *core) yieldToNamesake(from string, answered bool, reports map[int]*repo
 	yielded := false
 	for _, g := range c.held() {
 		if !answered && (g.phase != joined || !g.mayHaveVote(from, reports[g.shard])) {
+			if g.phase == joined {
+				g.metOthers = with(g.metOthers, from)
+			}
 			continue
 		}
 		yielded = true
@@ -131,6 +136,21 @@ func (c *core) yieldToNamesake(from string, answered bool, reports map[int]*repo
 	if yielded {
 		c.newIncarnation() // The reports that it has may be from before that process.
 	}
+}
+
+// leadsForNamesake reports whether a peer that has met another process under this name leads, or stands with a longer
+// log, by a vote that this log has not given it. That process may have done so, after this one had taken it for a predecessor.
+func (g *Group) leadsForNamesake(from string, m *raftpb.Message) bool {
+	if !slices.Contains(g.metOthers, from) || g.log.configurationAt(g.log.last().index).votes(from) {
+		return false
+	}
+	switch m.GetType() {
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return g.log.last().before(position{m.GetLogTerm(), m.GetIndex()})
+	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
+		return m.GetTerm() >= g.log.term
+	}
+	return false
 }
 
 // mayHaveVote reports whether a store is a voter by this replica's log, or by a later configuration in its own report, which may be nil.

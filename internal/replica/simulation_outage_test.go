@@ -125,52 +125,52 @@ func (ghost *store) meet(s *store, linked bool) {
 
 // TestSimulationOfNamesakes has a replaced machine run beside its successor. Each peer reaches one of the two or neither, and may be
 // a learner, restart or reboot. The books see to it that no write is lost, and that no strong read is stale.
-func TestSimulationOfNamesakes(t *testing.T) {
-	simulateSeeds(t, *seeds/2, func(t *testing.T, seed uint64) uint64 {
-		w, _, _, _ := busyWorld(t, seed)
-		order := w.rand.Perm(3)
-		s, peers := w.stores[order[0]], []*store{w.stores[order[1]], w.stores[order[2]]}
-		link := func(a, b *store, works bool) {
-			w.say("the link of %s and %s works: %t", a.name, b.name, works)
-			w.cut[[2]string{a.name, b.name}], w.cut[[2]string{b.name, a.name}] = !works, !works
+func TestSimulationOfNamesakes(t *testing.T) { simulateSeeds(t, *seeds/2, simulateNamesakes) }
+
+func simulateNamesakes(t *testing.T, seed uint64) uint64 {
+	w, _, _, _ := busyWorld(t, seed)
+	order := w.rand.Perm(3)
+	s, peers := w.stores[order[0]], []*store{w.stores[order[1]], w.stores[order[2]]}
+	link := func(a, b *store, works bool) {
+		w.say("the link of %s and %s works: %t", a.name, b.name, works)
+		w.cut[[2]string{a.name, b.name}], w.cut[[2]string{b.name, a.name}] = !works, !works
+	}
+	switch w.rand.IntN(4) {
+	case 0, 1:
+		w.isolate(peers[1].name, true, true)
+		w.run(demoteAfter + time.Second)
+	case 2: // It is frozen as it starts.
+		link(s, peers[1], false)
+		s.reboot()
+		w.run(time.Second)
+		link(s, peers[1], true)
+	}
+	ghost := s.replaceMachine(w.upTo(6 * time.Second))
+	for range 3 + w.rand.IntN(6) {
+		w.run([]time.Duration{w.upTo(10 * time.Millisecond), 2 * time.Second, 3 * time.Second}[w.rand.IntN(3)])
+		peer := peers[min(1, w.rand.IntN(3))]
+		switch kind := w.rand.IntN(8); {
+		case kind < 3:
+			link(peers[0], peers[1], w.isCut(peers[0].name, peers[1].name))
+		case kind < 5:
+			w.say("%s meets the old machine", peer.name)
+			link(s, peer, false)
+			ghost.meet(peer, true)
+		case kind == 5:
+			link(s, peer, w.chance(0.7))
+			ghost.meet(peer, false)
+		case kind == 6:
+			w.say("%s reboots", peer.name)
+			peer.reboot()
+		default:
+			again := []*store{peer, s, ghost}[w.rand.IntN(3)]
+			again.restartWith(again.disk)
 		}
-		switch w.rand.IntN(4) {
-		case 0, 1:
-			w.isolate(peers[1].name, true, true)
-			w.run(demoteAfter + time.Second)
-		case 2: // It is frozen as it starts.
-			link(s, peers[1], false)
-			s.reboot()
-			w.run(time.Second)
-			link(s, peers[1], true)
-		}
-		ghost := s.replaceMachine(w.upTo(6 * time.Second))
-		for range 3 + w.rand.IntN(6) {
-			w.run([]time.Duration{w.upTo(10 * time.Millisecond), 2 * time.Second, 3 * time.Second}[w.rand.IntN(3)])
-			peer := peers[min(1, w.rand.IntN(3))]
-			switch kind := w.rand.IntN(8); {
-			case kind < 3:
-				link(peers[0], peers[1], w.isCut(peers[0].name, peers[1].name))
-			case kind < 5:
-				w.say("%s meets the old machine", peer.name)
-				link(s, peer, false)
-				ghost.meet(peer, true)
-			case kind == 5:
-				link(s, peer, w.chance(0.7))
-				ghost.meet(peer, false)
-			case kind == 6:
-				w.say("%s reboots", peer.name)
-				peer.reboot()
-			default:
-				again := []*store{peer, s, ghost}[w.rand.IntN(3)]
-				again.restartWith(again.disk)
-			}
-		}
-		w.run(5 * time.Second)
-		ghost.kill()
-		clear(ghost.dialledBy)
-		clear(w.cut)
-		w.requireHealthy(40 * time.Second)
-		return w.trace.Sum64()
-	})
+	}
+	w.run(5 * time.Second)
+	ghost.kill()
+	clear(ghost.dialledBy)
+	clear(w.cut)
+	w.requireHealthy(40 * time.Second)
+	return w.trace.Sum64()
 }
