@@ -65,7 +65,13 @@ func StartPlacing(t *testing.T, stores int, mode placement.Mode) *Cluster {
 func StartWithBucket(t *testing.T, stores int, mode placement.Mode, bucketOf func(store string) bucket.Options) *Cluster {
 	layout, err := topology.New(stores, 1)
 	require.NoError(t, err)
-	c := &Cluster{Layout: layout, bucket: bucketOf}
+	var c *Cluster
+	t.Cleanup(func() { // last of all, since a bubble's clock stops when its test ends
+		if c.Distant.Load() {
+			time.Sleep(time.Second)
+		}
+	})
+	c = &Cluster{Layout: layout, bucket: bucketOf}
 	if mode != 0 {
 		c.flags = settings.Values{settings.PlacementName: int64(mode)}
 	}
