@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
@@ -9,18 +10,20 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/base/version"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 func TestOnlyEvidenceOfAPartialRestoreHidesHoursOfAnOldCluster(t *testing.T) {
 	const plain, restored, lacks = PastReported, PastReported | Restored, 1000
 	for name, c := range map[string]struct {
 		lacking, having Past
-		foundedAt       version.Cluster
+		foundedAt, at   version.Cluster
 		hidden          bool
 	}{
 		"never restored":               {lacking: plain, having: plain},
 		"restored whole":               {lacking: restored, having: restored},
-		"partly restored and refilled": {lacking: plain | Reopened, having: restored},
+		"partly restored and refilled": {lacking: plain | Reopened, having: restored, hidden: true},
+		"the same under 0.3.0":         {lacking: plain | Reopened, having: restored, at: version.V3},
 		"partly restored":              {lacking: plain, having: restored, hidden: true},
 		"a store does not say":         {lacking: plain, hidden: true},
 		"no replica has guessed":       {lacking: restored | Reopened, having: restored, foundedAt: version.V4, hidden: true},
@@ -30,7 +33,7 @@ func TestOnlyEvidenceOfAPartialRestoreHidesHoursOfAnOldCluster(t *testing.T) {
 			w, _ := watch(t, time.Now, at, at, at)
 			w.mu.Lock()
 			defer w.mu.Unlock()
-			w.settings.ClusterVersion, w.settings.FoundedAt = version.V4, c.foundedAt
+			w.settings.ClusterVersion, w.settings.FoundedAt = cmp.Or(c.at, version.V4), c.foundedAt
 			for _, s := range w.stores {
 				for i := range s.replicas {
 					if r := &s.replicas[i]; r.Shard == 0 {
@@ -54,5 +57,17 @@ func TestAShardLacksTheMostThatAnyReplicaKnowsOf(t *testing.T) {
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		require.EqualValues(t, 9, w.shards[0].best.LacksBefore)
+	})
+}
+
+func TestKnownAnOldClustersPartialRestoreIsNoticedAfterAWholeOne(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		at := Progress{Serving: true, SafeTime: time.Now().UnixMilli(), LacksBefore: math.MinInt64, Past: PastReported | Restored}
+		w, _ := watch(t, time.Now, at, at, at)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		w.settings.ClusterVersion, w.shards[0].best.LacksBefore = version.V4, 1000
+		uneven := w.unevenness(&View{Layout: w.Layout()})
+		known.Bug(t, "YH2", func(t known.T) { require.NotNil(t, uneven) })
 	})
 }

@@ -26,7 +26,8 @@ func (w *Watcher) GuessedBefore() int64 {
 	return max(w.guessedBefore(), 0)
 }
 
-// guessedBefore believes a difference only if some shards have been restored and others have not, and no backfill explains it.
+// guessedBefore believes a difference only if some shards have been restored and others have not. At version 3 a backfill
+// excuses that too, since 0.3.0 has shown those hours. At version 4 the restore may have come later, and they have been hidden.
 func (w *Watcher) guessedBefore() int64 {
 	if w.settings.FoundedAt >= version.V4 || w.settings.ClusterVersion >= version.V5 {
 		return math.MinInt64
@@ -44,7 +45,8 @@ func (w *Watcher) guessedBefore() int64 {
 		}
 	}
 	partlyRestored := some&Restored != all&Restored
-	if least >= most || most <= hidden || all&PastReported == 0 || partlyRestored && some&Reopened == 0 {
+	refilled := some&Reopened != 0 && w.settings.ClusterVersion < version.V4
+	if least >= most || most <= hidden || all&PastReported == 0 || partlyRestored && !refilled {
 		return math.MinInt64
 	}
 	return most
