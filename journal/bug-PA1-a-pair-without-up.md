@@ -10,3 +10,17 @@
 - **Test.** `TestWorldsKeepTheInvariants` in `internal/ingest`, kind "a pair without up".
 
 **Since [700](700-the-rule-for-ha-groups.md).** Such a series is stored, but shows only to a selector that names its sender. No world of a pair without `up` has a flaw. See `TestKnownASeriesThatLivesOnlyWithinATakeoverShows` in `internal/storage/pairs/pairstest`.
+
+## The samples of a series that begins in a takeover's gap are hidden (open)
+
+**Found by:** an earlier round's model.
+
+**How it showed:** A series that the standby first has within 10 s after the leader's last sample shows only from its next scrape, or never if it has ended by then.
+
+**Cause:** A turn begins 11 s after the old leader's last pulse, for all series at once, so that each target shows one sender's whole scrape.
+
+**Fix:** None. Three forms of an earlier date were built, at read time, and each made a wrong answer of a hidden sample: see journal 1250.
+
+**Cost:** None.
+
+**Test:** `TestKnownASeriesThatLivesOnlyWithinATakeoverShows` and `TestKnownALastingSeriesThatBeginsInATakeoverShowsWhole` in `internal/storage/pairs/pairstest`, which are expected to fail.

@@ -4,6 +4,7 @@ These were mended, ended with the design that had them, or proved to be limits t
 
 - [no id](../bug-a-failing-split-takes-a-sound-store-for-a-lost-one.md) A failing split took a sound store for a lost one
 - [no id](../bug-only-if-passes-an-unfinished-restore.md) only-if: `restore --only-if` exits with 0 beside an unfinished restore
+- [no id](../bug-pause-query-a-woken-node-holds-its-writes.md) pause-query: a node that woke to a pile of reads held its writes
 - [A7](../bug-A7-a-lone-replica-answers-for-30-s.md) After 30 s a lone replica answers only for what it has sealed
 - [AD1](../bug-AD1-a-deletion-refuses-other-new-series.md) With windows, a deletion gives 503 to writes of other new series
 - [AE1](../bug-AE1-one-moving-lead-fails-a-round-of-endings.md) One moving lead fails a whole round of endings
@@ -355,7 +356,11 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [XL4](../bug-XL4-a-raise-while-restored-stores-are-stopped.md) A raise of retention while the restored stores are stopped goes unchecked
 - [XM1](../bug-XM1-a-change-expires-everybodys-panels.md) one series' backfill or deletion expired everybody's panels
 - [XM5](../bug-XM5-exemplars-of-many-tenants-stall-writes.md) The exemplars of many tenants stalled all writes
+- [XM10](../bug-XM10-reads-that-fill-the-query-nodes-hold-up-everything.md) reads that fill the query nodes hold up everything (open)
 - [XN1](../bug-XN1-many-ha-senders-get-413.md) an exporter with many values of `cluster` gets whole batches 413
+- [XN3](../bug-XN3-XN8-the-seal-overtakes-a-backlog.md) the seal overtook senders that were catching up
+- [XN4](../bug-XN4-a-backlog-passes-a-limit-on-series.md) a backlog passed a limit on series that its sender never reached
+- [XN5](../bug-XN5-a-slow-503-makes-prometheus-drop-its-queue.md) a slow 503 made Prometheus drop its queue
 - [XO2](../bug-XO2-relabelling-merges-and-refuses-by-one-nodes-memory.md) Relabelling merged and refused series by one query node's memory
 - [XO3](../bug-XO3-copied-relabelling-rules-drop-everything.md) Copied relabelling rules dropped everything
 - [XO8](../bug-XO8-XO9-thanoss-storage-class-and-variables.md) Thanos's storage class stops uploads, and its variables are taken literally
@@ -373,9 +378,14 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [XR4](../bug-XR4-a-limit-refuses-a-narrow-job.md) a limit refuses a job while most of the cluster is empty
 - [XS1](../bug-XS1-a-handed-off-write-gets-400.md) a valid write that was handed off gets 400
 - [XT1](../bug-XT1-a-large-bound-counts-twice.md) A pair of Prometheus 2 and 3 doubles large bounds
+- [XT2](../bug-XT2-slow-series-lose-their-markers.md) Slow series lose their stale markers
+- [XT4](../bug-XT4-a-takeover-fakes-a-reset.md) A takeover fakes a counter reset
+- [XT6](../bug-XT6-a-slow-pair-changes-hands.md) A slow pair changes hands at every scrape
 - [XT7](../bug-XT7-a-deletion-leaves-part-of-a-family.md) A deletion leaves a series' stand-ins and other spellings
+- [XT8](../bug-XT8-a-slow-up-stays-down.md) A slow `up` stays 0 beside the standby's samples
 - [XT9](../bug-XT9-stand-ins-pass-the-limits.md) Stand-ins pass the limits on series
 - [XT10](../bug-XT10-look-ups-lose-series-after-rollouts.md) Look-ups lack live series after two rollouts
+- [XT11](../bug-XT11-a-rolling-restart-doubles-a-state.md) A rolling restart counts a state twice for minutes
 - [XW1](../bug-XW1-XW7-tombstones-stop-a-restore.md) tombstones stopped a restore
 - [XW8](../bug-XW8-a-running-node-cannot-write-a-job-that-has-a-window.md) without shard 0, a running node cannot write a job that has a window
 - [XZ1](../bug-XZ1-a-second-export-removes-the-only-copy.md) a second export removes the only copy
@@ -396,5 +406,7 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [YL12](../bug-YL12-an-import-divides-by-an-external-label.md) an import from the standby mixes its samples into the leader's
 - [YL14](../bug-YL14-a-build-refuses-the-folders-of-version-4.md) A build refused the folders and nodes of version 4
 - [YN1](../bug-YN1-holds-pass-the-memory-limit.md) The holds on relabelled series took stores past their memory limit
+- [YR1](../bug-YR1-status-passes-beside-an-unready-query-node.md) `fanout status` passed beside a query node that was not ready
 - [YR2](../bug-YR2-status-passes-beside-a-cut-off-store.md) `fanout status` passed for 5 s beside a store that had lost both peers
 - [YR3](../bug-YR3-a-backlog-of-relabelled-series-is-refused.md) A backlog of relabelled series was refused
+- [YR5](../bug-YR5-refusals-in-a-flood-for-memory-come-after-25-s.md) refusals in a flood for memory come after 25 s (open)

@@ -17,6 +17,7 @@
 - [1031](../1031-count-a-pair-seldom.md) Count a pair's series seldom, and keep long passes out of the cache
 - [1032](../1032-read-across-a-takeover-in-the-batch.md) Read across a takeover in the batch, and grow a kinship cheaply
 - [1033](../1033-pulses-cost-a-store-no-more-in-a-large-cluster.md) Pulses cost a store no more in a large cluster
+- [1250](../1250-mend-the-ha-rule.md) Mend the rule for HA pairs, and leave a takeover's date alone
 
 ## Replaced, wholly or in the main
 

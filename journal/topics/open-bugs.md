@@ -24,7 +24,9 @@
 - [HL1](../bug-HL1-a-leader-whose-scrapes-keep-failing.md) A target that the leader keeps failing to scrape reads as no one sender
 - [HL2](../bug-HL2-brief-series-of-an-undeclared-site.md) A brief series is hidden behind a leader that scrapes other targets
 - [HL3](../bug-HL3-a-slow-pairs-takeover.md) A takeover in a slow pair left too long a gap (mended, but for intervals of minutes)
+- [HL3](../bug-HL3-a-slow-takeover.md) A takeover in a slow pair mixes senders, or leaves a longer gap (open)
 - [HR1](../bug-HR1-a-stored-label-becomes-a-replica-label.md) For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice
+- [HR1](../bug-HR1-a-new-replica-label-counts-twice.md) Sums count a series twice for 5 minutes after its label becomes a replica label (open)
 - [HT2](../bug-HT2-a-stale-memory-stops-a-new-node.md) A stale memory makes a new query node refuse a sound shard
 - [HY4](../bug-HY4-a-lasting-version-counts-twice.md) A lasting version counts twice (mended for alerts, open otherwise)
 - [HY6](../bug-HY6-first-samples-at-a-takeover.md) A lasting series of the standby loses its first samples at a takeover (partly open)
@@ -50,6 +52,10 @@
 - [MV3](../bug-MV3-deletions-fail-while-a-zone-restarts.md) Deletions fail while a zone restarts (partly open)
 - [NF6](../bug-NF6-last-samples-after-a-handover.md) A handover loses the last samples of one sender's series
 - [PA1](../bug-PA1-a-pair-without-up.md) A series that lives only within a takeover is never stored
+- [PW1](../bug-PW1-the-plan-names-the-wrong-shards.md) the plan names the wrong shards (open)
+- [PW2](../bug-PW2-like-stages-each-show-the-sum-of-them-all.md) like stages each show the sum of them all (open)
+- [PW3](../bug-PW3-the-bill-is-cut-without-a-word.md) the bill is cut without a word (open)
+- [PW4](../bug-PW4-estimates-look-exact.md) estimates look exact (open)
 - [PX3](../bug-PX3-the-fixes-overload-one-machine.md) The fixes overload the one-machine set-up (mended in part)
 - [R16](../bug-R16-compare-a-sender-with-itself.md) A sender is compared only with itself
 - [R18](../bug-R18-take-back-what-was-repeated.md) A node takes back what it repeated
@@ -60,9 +66,32 @@
 - [RR2](../bug-RR2-bad-releases-in-a-row.md) A rule stopped or ran twice after bad releases in a row (partly open)
 - [S20](../bug-S20-a-store-that-lies.md) A store that lies is believed
 - [SE2](../bug-SE2-a-successor-overtakes-the-marker.md) A relabelled successor's samples are refused if they overtake the marker (open in part)
+- [SE5](../bug-SE5-a-query-of-the-present-needs-the-bucket.md) a query of the present needs the bucket (open)
+- [SE6](../bug-SE6-posting-dropped-writes-counts-a-pair-twice.md) posting dropped writes counts a pair twice (open)
+- [SE9](../bug-SE9-a-full-store-follows-another-ha-leader.md) a full store follows another HA leader (open)
 - [T10](../bug-T10-reads-beside-a-full-machine-are-slow.md) Reads beside a full machine are slow on some seeds
 - [TX5](../bug-TX5-a-very-slow-disk-beside-a-dead-store.md) A very slow disk beside a dead store kept changing the leader (mended in part)
 - [UL2](../bug-UL2-dropped-writes-of-unknown-series.md) dropped writes of series that a copy cannot name are only counted (open)
 - [XA5](../bug-XA5-alerts-use-up-the-keys-of-placement.md) Alerts use up the keys of placement (partly fixed)
+- [XC4](../bug-XC4-expiry-changes-a-window-inside-retention.md) expiry changes a window inside retention (open)
 - [XC6](../bug-XC6-a-failing-bucket-keeps-restored-shards-down.md) a failing bucket keeps restored shards down
+- [XK7](../bug-XK7-a-restored-shard-has-another-ha-leader.md) a restored shard has another HA leader (open)
+- [XM2](../bug-XM2-a-large-ha-groups-backlog-stalls-every-write.md) a large HA group's backlog stalls every write (open)
+- [XM3](../bug-XM3-turns-pass-the-memory-limit.md) turns pass the memory limit (open)
+- [XM4](../bug-XM4-groups-that-share-a-metric-take-all-cores.md) groups that share a metric take all cores (open)
+- [XM6](../bug-XM6-overrides-pass-the-memory-limit.md) overrides pass the memory limit (open)
+- [XM7](../bug-XM7-filters-of-retention-evade-the-cpu-budget.md) filters of retention evade the CPU budget (open)
+- [XM8](../bug-XM8-small-deletions-stall-other-tenants-writes.md) small deletions stall other tenants' writes (open)
+- [XM9](../bug-XM9-links-between-groups-pass-the-memory-limit.md) links between groups pass the memory limit (open)
+- [XN6](../bug-XN6-a-senders-remote-read-leaves-out-a-filled-hole.md) a sender's remote read leaves out a filled hole (open)
+- [XN7](../bug-XN7-remote-read-returns-series-that-do-not-match.md) remote read returns series that do not match (open)
+- [XQ3](../bug-XQ3-one-ha-pair-turns-large-aggregations-into-429.md) one HA pair turns large aggregations into 429 (open)
+- [XS2](../bug-XS2-fractions-after-constants-pass-the-memory-limit.md) fractions after constants pass the memory limit (open)
+- [XS3](../bug-XS3-wide-histograms-pass-the-memory-limit.md) wide histograms pass the memory limit (open)
+- [XT3](../bug-XT3-rules-record-what-the-merge-takes-back.md) rules record what the merge takes back (open)
+- [XT5](../bug-XT5-many-silent-groups-stall-every-write.md) many silent groups stall every write (open)
+- [XW4](../bug-XW4-rows-of-placement-take-the-room-of-ha-senders.md) rows of placement take the room of HA senders (open)
+- [XZ6](../bug-XZ6-remote-read-and-federation-ignore-the-budget-of-series.md) remote read and federation ignore the budget of series (open)
+- [XZ11](../bug-XZ11-copies-that-are-handed-over-lack-their-turns.md) copies that are handed over lack their turns (open)
+- [YH2](../bug-YH2-an-old-clusters-partial-restore-shows.md) An old cluster's partial restore shows (open in part)
 - [YN2](../bug-YN2-relabelling-merges-different-senders.md) Relabelling merges the series of different HA senders (open)

@@ -20,6 +20,7 @@
 - [047](../047-reserve-before-allocating.md) Reserve before allocating, and keep what grows with a shard's series in files
 - [117](../117-hold-the-memory-limit-on-a-busy-machine.md) Reserve a query's nesting, and collect before promised memory passes the limit
 - [164](../164-small-shares-and-exploding-labels.md) Memory that is fixed for each shard, or grows with each value, is now bounded
+- [1261](../1261-keep-reads-from-the-feeds-lock.md) Keep a pile of reads from the feed's lock
 
 ## Replaced, wholly or in the main
 

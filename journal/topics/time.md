@@ -11,6 +11,7 @@
 - [173](../173-try-to-break-pins-the-seal-and-marks.md) Go by what the seal goes by, and report it with its index
 - [043](../043-give-each-shard-a-clock.md) Give each shard a clock that runs on monotonic time
 - [147](../147-trust-a-clock-once-a-sender-agrees.md) After a cold start, trust the clock once a sender agrees with it
+- [1270](../1270-hold-the-seal-on-evidence-of-a-backlog.md) Hold the seal on evidence of a backlog
 
 ## Replaced, wholly or in the main
 
