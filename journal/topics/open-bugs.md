@@ -24,9 +24,7 @@
 - [HL1](../bug-HL1-a-leader-whose-scrapes-keep-failing.md) A target that the leader keeps failing to scrape reads as no one sender
 - [HL2](../bug-HL2-brief-series-of-an-undeclared-site.md) A brief series is hidden behind a leader that scrapes other targets
 - [HL3](../bug-HL3-a-slow-pairs-takeover.md) A takeover in a slow pair left too long a gap (mended, but for intervals of minutes)
-- [HL3](../bug-HL3-a-slow-takeover.md) A takeover in a slow pair mixes senders, or leaves a longer gap (open)
 - [HR1](../bug-HR1-a-stored-label-becomes-a-replica-label.md) For 5 minutes after a stored label becomes a replica label, a sum that selects by it counts each series twice
-- [HR1](../bug-HR1-a-new-replica-label-counts-twice.md) Sums count a series twice for 5 minutes after its label becomes a replica label (open)
 - [HT2](../bug-HT2-a-stale-memory-stops-a-new-node.md) A stale memory makes a new query node refuse a sound shard
 - [HY4](../bug-HY4-a-lasting-version-counts-twice.md) A lasting version counts twice (mended for alerts, open otherwise)
 - [HY6](../bug-HY6-first-samples-at-a-takeover.md) A lasting series of the standby loses its first samples at a takeover (partly open)
