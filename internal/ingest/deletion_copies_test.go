@@ -46,6 +46,7 @@ func TestADeletionTakesAllCopiesOfASeriesOrNone(t *testing.T) {
 	})
 }
 
+// The standby's spelling showed nowhere, and would otherwise take the deleted series' place.
 func TestAStandInGoesWithTheSeriesThatItStandsFor(t *testing.T) {
 	for _, matcher := range []*labels.Matcher{
 		labels.MustNewMatcher(labels.MatchEqual, "quantile", "1"), labels.MustNewMatcher(labels.MatchNotRegexp, "quantile", `1\.0|0\.5`),
@@ -57,7 +58,7 @@ func TestAStandInGoesWithTheSeriesThatItStandsFor(t *testing.T) {
 			plan.NewLookup(plan.SendSeries, plan.Lookup{Matchers: [][]*labels.Matcher{selector}, MaxT: math.MaxInt64}).Encode(&lookup)
 			_, err := c.router.Admin().DeleteSeries(t.Context(), lookup.B)
 			require.NoError(t, err)
-			require.Equal(t, []string{`{__name__="m", quantile="0.5"}a`, `{__name__="m", quantile="1"}~b`, `{__name__="m", quantile="1.0"}b`}, c.copies())
+			require.Equal(t, []string{`{__name__="m", quantile="0.5"}a`}, c.copies())
 		})
 	}
 }
