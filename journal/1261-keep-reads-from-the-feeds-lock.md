@@ -23,7 +23,7 @@ All runs have the race detector and CI's flags, on a machine with a load of abou
 | Only `View` shared | 2 | 3.2 | It healed within 6 s each time |
 | Only `View` shared | 3 | 1.2 | It failed, at a load of over 100: 5 reads timed out, and 19 answers lacked samples of 5 to 11 s before, as below |
 | All reads apart | 3 | 1.7, 1.3 | Both failed by such answers alone |
-| **And no stale steps for the pile** | 3 | 1.9 | Passed |
+| **And no stale steps for the pile** | 3 | 1.9, 0.9, 0.3, 0.4, 0.9 | All passed. The first two also let a waking node catch up |
 
 ## What failed
 
