@@ -19,4 +19,10 @@ Only the last was built. The others were judged by reading.
 A sample is left out if the relabelled form has one in the 5 minutes before it that is no stale marker. A stale marker ends the series where that form begins.
 If the source itself has a series with the relabelled form's labels, the rules would merge the two. Its time then does not count, so both are stored.
 
+Testers broke this in four ways, which added three rules:
+
+- The source is read for all series that would get the same live labels. While two of them are scraped, a live sample stands for the first that has its time and value, and else for neither ([YH4](bug-YH4-an-import-drops-a-refused-rival.md)). Comparing values alone would double an HA twin's series, and miss rivals with equal values.
+- A marker is sent with the sample that it follows, even beyond the import's end, and is no conflict in a later run ([YH1, YH3](bug-YH1-YH3-an-imports-own-markers.md)).
+- What follows a live form's recent sample is left to its sender ([YH7](bug-YH7-an-import-overtakes-a-relabelled-sender.md)).
+
 A changed series is still two series, before and after remote write began. The import knows only the rules that are in force when it runs.

@@ -20,6 +20,8 @@ type Retentions struct {
 	TenantRetentions map[string]string `json:"tenantRetentions,omitempty"`
 	// LongestRetention is the longest that a series of the tenants who ask may have.
 	LongestRetention string `json:"longestRetention,omitempty"`
+	// ShortestRetention is the shortest.
+	ShortestRetention string `json:"shortestRetention,omitempty"`
 }
 
 // retentionsFor returns those that concern some tenants, or all for an operator.
@@ -27,13 +29,14 @@ func retentionsFor(asker tenant.Scope, s settings.Settings) (shown Retentions) {
 	if !s.Retentions.Differ() {
 		return shown
 	}
-	policy, longest := s.Retentions.Policy(), time.Duration(0)
+	policy := s.Retentions.Policy()
+	var possible []time.Duration
 	for _, f := range policy.Filters {
 		if asker.IsZero() {
 			shown.RetentionFilters = append(shown.RetentionFilters, f.String())
 		}
-		if f.Keep > longest && (asker.IsZero() || slices.ContainsFunc(asker.Names(), f.Concerns)) {
-			longest = f.Keep
+		if asker.IsZero() || slices.ContainsFunc(asker.Names(), f.Concerns) {
+			possible = append(possible, f.Keep)
 		}
 	}
 	shown.TenantRetentions = map[string]string{}
@@ -47,9 +50,9 @@ func retentionsFor(asker tenant.Scope, s settings.Settings) (shown Retentions) {
 		names = []string{s.Heir()}
 	}
 	for _, name := range names {
-		longest = max(longest, policy.OfTenant(name, s.Retention))
+		possible = append(possible, policy.OfTenant(name, s.Retention))
 	}
-	shown.LongestRetention = model.Duration(longest).String()
+	shown.LongestRetention, shown.ShortestRetention = model.Duration(slices.Max(possible)).String(), model.Duration(slices.Min(possible)).String()
 	return shown
 }
 

@@ -155,7 +155,7 @@ func (s *server) changeSettings(c *call) error {
 	}
 	change.User, change.Client = userOf(c.Request), c.RemoteAddr
 	if change.ConcernsFiles() {
-		change.Files = s.Overrides.Survey(ctx, s.Query, change.Tenant)
+		change.Files = s.surveyFiles(ctx, change.Tenant)
 	}
 	changed, err := s.Admin.ChangeSettings(ctx, s.Query.Watcher, change)
 	if err = s.logOutcome(c.Request, err, "a client has set the cluster's settings", "given", c.Form.Encode(), "version", changed.Version); err != nil {

@@ -11,6 +11,8 @@ import (
 	"github.com/fanoutdb/fanout/internal/api/tenancy"
 	"github.com/fanoutdb/fanout/internal/base/failure"
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
+	"github.com/fanoutdb/fanout/internal/query"
 )
 
 // Without --tenants, a cluster holds one set of series, so it must never serve two tenants. The first tenant that
@@ -125,7 +127,7 @@ func (s *server) claim(candidate string) (string, error) {
 		defer cancel()
 		var files settings.Files
 		if candidate != "" && candidate != s.Query.Settings().Heir() {
-			files = s.Overrides.Survey(ctx, s.Query, candidate)
+			files = s.surveyFiles(ctx, candidate)
 		}
 		decided, err := s.Admin.ClaimTenant(ctx, s.Query.Watcher, candidate, files)
 		if err == nil && decided.Tenant != "" {
@@ -135,4 +137,15 @@ func (s *server) claim(candidate string) (string, error) {
 		return decided.Tenant, err
 	})
 	return owner.(string), err
+}
+
+// surveyFiles asks what the query nodes' overrides say. next is the name that the heir is about to get, or "".
+func (s *server) surveyFiles(ctx context.Context, next string) settings.Files {
+	files := s.Overrides.Survey(ctx, s.Query, next)
+	if heir := s.Query.Settings().Heir(); next != heir && files.Longest[next] > 0 {
+		own, parseErr := tenant.Parse(heir, heir)
+		series, err := s.Query.CountSeries(ctx, query.Options{Tenants: own, Strong: true}, minTime, maxTime)
+		files.HeirHasSeries = series > 0 || err != nil || parseErr != nil
+	}
+	return files
 }

@@ -139,3 +139,12 @@ func TestNamingTheTenantKeepsItsOverridesAndAShorteningIsShown(t *testing.T) {
 	require.Contains(t, status(), "The retention of tenant team-a was cut from 400d to 30d")
 	require.Contains(t, c.Via("query-1").Get("/metrics").Body, "fanout_retention_shortenings 1")
 }
+
+func TestOnlyAnEmptyClusterTakesANameThatTheOverridesKeepLessLong(t *testing.T) {
+	t.Parallel()
+	path := file(t, "overrides: {team-a: {compactor_blocks_retention_period: 7d}}")
+	empty, c := small(t, "--runtime-config.file", path), small(t, "--runtime-config.file", path)
+	changeSettings(t, empty.Client, "--single-tenant", "team-a")
+	c.Write(harness.Sample(time.Now(), 1, "x")).OK()
+	failsWith(t, "the overrides would cut their retention", fanout("settings", "--url", c.URL, "--single-tenant", "team-a")...)
+}

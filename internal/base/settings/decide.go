@@ -34,6 +34,8 @@ type Files struct {
 	AsOf uint64
 	// Detached names a node whose file has overrides for the heir that it lacks for the heir's next name, or a shorter retention for that.
 	Detached string
+	// HeirHasSeries is found out only if Longest has the heir's next name. An empty cluster may take a name that is kept less long.
+	HeirHasSeries bool
 }
 
 // ByFiles is the author of a shortening that Files.Agreed has stated.
@@ -58,6 +60,10 @@ func (s Settings) Decide(edited Settings, w Wish, now time.Time) (_ Settings, sh
 	rules.Heir = s.Heir()
 	rules = rules.Renamed(heir)
 	rules.Policy = rules.With(w.Change)
+	if stated, had := w.Files.Longest[heir], s.Rules().OfTenant(s.Heir(), edited.Retention); heir != s.Heir() && w.Files.HeirHasSeries && rules.Tenants[heir] == 0 && stated < had {
+		return s, nil, fmt.Errorf("the cluster's series belong to %[1]q, and under the name %[2]q the overrides would cut their retention from %[3]s to %[4]s, so nothing was changed: "+
+			"first give %[2]s no shorter retention in every query node's file, or shorten that of %[1]s", s.Heir(), heir, model.Duration(had), model.Duration(stated))
+	}
 	for name, keep := range w.Files.Longest {
 		mayTake := keep >= cmp.Or(rules.FromFile[name], rules.Cluster) || keep == w.Files.Agreed[name]
 		if mayTake && keep >= edited.LateWindow && edited.ClusterVersion >= version.V4 {

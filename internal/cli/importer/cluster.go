@@ -72,7 +72,7 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if _, err := c.Get(ctx, "settings", nil, &settings); err != nil {
 		return cluster, err
 	}
-	cluster.LiveTenant, cluster.RetentionsDiffer = settings.Tenant, settings.LongestRetention != ""
+	cluster.LiveTenant, cluster.RetentionsDiffer = settings.Tenant, settings.LongestRetention != settings.ShortestRetention
 	if settings.AllTenants == nil && len(settings.Tenants) == 1 { // It has answered as to that tenant, whoever has named it.
 		cluster.Tenant = slices.Collect(maps.Keys(settings.Tenants))[0]
 	}

@@ -280,7 +280,7 @@ func (r *run) sortBySender(ctx context.Context, own piece, p part) (same, other 
 		if err := errors.Join(ownErr, liveErr); err != nil {
 			return nil, nil, err
 		}
-		offered = slices.DeleteFunc(offered, sample.stale)
+		offered, has = slices.DeleteFunc(offered, sample.stale), r.withoutEnds(live.Labels(), has)
 		lacking, conflicting := compare(offered, has)
 		switch _, alternate := takeTurns(offered, has); {
 		case len(conflicting) == 0 && len(lacking) < len(offered):

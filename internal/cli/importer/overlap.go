@@ -63,11 +63,16 @@ func compare(offered, stored []sample) (lacking, conflicting []sample) {
 		switch {
 		case len(stored) == 0 || stored[0].time != s.time:
 			lacking = append(lacking, s)
-		case stored[0].value != s.value && math.Float64bits(stored[0].value) != math.Float64bits(s.value): // Prometheus sends a block's -0 as 0.
+		case !sameValue(stored[0], s):
 			conflicting = append(conflicting, s)
 		}
 	}
 	return lacking, conflicting
+}
+
+// sameValue takes -0 for 0, as which Prometheus sends a block's.
+func sameValue(a, b sample) bool {
+	return a.value == b.value || math.Float64bits(a.value) == math.Float64bits(b.value)
 }
 
 // takeTurns finds a time at which two lists alternate, as the scrapes of two senders do: they change places three

@@ -8,6 +8,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/common/model"
 	"github.com/prometheus/prometheus/model/labels"
@@ -114,7 +115,7 @@ func (w *writer) compareChanged(ctx context.Context, some []changed, p part, sto
 	if len(some) == 0 {
 		return nil
 	}
-	live, namesakes, done, err := w.readLiveForms(ctx, some, p)
+	live, claimants, done, err := w.readLiveForms(ctx, some, p)
 	defer done()
 	if _, isLarge := errors.AsType[tooLarge](err); isLarge && len(some) > 1 {
 		if err := w.compareChanged(ctx, some[:len(some)/2], p, stored); err != nil {
@@ -126,24 +127,42 @@ func (w *writer) compareChanged(ctx context.Context, some []changed, p part, sto
 	}
 	for _, c := range some {
 		w.decoded = w.decoded[:0]
-		has, hasErr := w.decode(live.of(c.live), true)
-		sentAsIs, err := w.decode(namesakes.of(c.live), false)
-		if err := cmp.Or(hasErr, err); err != nil {
+		has, err := w.decode(live.of(c.live), true)
+		if err != nil {
 			return err
 		}
-		if len(has) > 0 && len(sentAsIs) == 0 { // or it would be ended where another replica takes over, as a series that the replica lacks
-			stored.take(c.live)
+		form := liveForm{sendersFrom: cmp.Or(p.targets.relabelledFrom, math.MaxInt64)}
+		if len(has) > 0 {
+			var shared bool
+			if form.samples, shared, err = w.shareOf(c, has, claimants.of(c.live)); err != nil {
+				return err
+			}
+			if !shared { // or it would be ended where another replica takes over, as a series that the replica lacks
+				stored.take(c.live)
+			}
+			if last := has[len(has)-1]; w.isRecent(has, usualStep(has)) {
+				form.sendersFrom = math.MaxInt64 // The sender delivers another series under these labels, and so not this one.
+				if n := len(form.samples); n > 0 && form.samples[n-1].time == last.time && form.samples[n-1].stale() == last.stale() {
+					form.sendersFrom = last.time + 1
+				}
+			}
 		}
-		if err := w.addSeries(ctx, c.pieces, p, stored, outside(sentAsIs, has)); err != nil {
+		if err := w.addSeries(ctx, c.pieces, p, stored, &form); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// readLiveForms returns what the cluster has under the live labels of some series, and what the source has under those. The latter
-// are series of their own, which the rules would merge with these. Both are valid until done is called.
-func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, namesakes storedSeries, done func(), _ error) {
+// A liveForm is what stands for a changed series in the cluster.
+type liveForm struct {
+	samples     []sample
+	sendersFrom int64 // from then on, a live sender may have yet to deliver it
+}
+
+// readLiveForms returns what the cluster has under the live labels of some series, and the source's series that would get
+// those labels, among which are these. Both are by those labels, and valid until done is called.
+func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, claimants storedSeries, done func(), _ error) {
 	o := outline{labels.EmptyLabels(), map[string][]string{}}
 	for _, c := range some {
 		c.live.Range(func(l labels.Label) { o.values[l.Name] = append(o.values[l.Name], l.Value) })
@@ -152,17 +171,70 @@ func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, 
 	if err != nil || len(pieces) == 0 {
 		return nil, nil, func() {}, err
 	}
-	for _, c := range some { // The source's namesakes lack the labels that the rules drop.
-		c.pieces[0].name.Range(func(l labels.Label) { o.values[l.Name] = append(o.values[l.Name], "") })
+	for _, c := range some { // A rival may have any value of a label that the rules change. But all metrics would be too much to read.
+		name := c.pieces[0].name
+		for label, values := range o.values {
+			if own := name.Get(label); own != c.live.Get(label) && label == model.MetricNameLabel {
+				o.values[label] = append(values, own)
+			} else if own != c.live.Get(label) {
+				delete(o.values, label)
+			}
+		}
 	}
 	own, done, err := p.targets.from.read(ctx, part{span: p.widened(), selector: o.choices()})
-	namesakes = storedSeries{}
+	claimants = storedSeries{}
 	for _, piece := range own {
-		key := string(piece.name.Bytes(nil))
-		namesakes[key] = append(namesakes[key], piece)
+		name, _ := r.Relabelling.apply(piece.name)
+		key := string(name.Bytes(nil))
+		claimants[key] = append(claimants[key], piece)
 	}
-	return storedOf(pieces), namesakes, done, err
+	return storedOf(pieces), claimants, done, err
 }
+
+// shareOf returns the samples under a series' live labels, with a stale marker for each that stands for another of the claimants.
+// Where two are scraped at once, a sample stands for the first that has it, and else for neither.
+// shared says that a claimant is sent under those very labels. Its time is left out.
+func (w *writer) shareOf(c changed, has []sample, claimants []piece) (share []sample, shared bool, _ error) {
+	var own, sentAsIs []sample
+	var rivals [][]sample
+	earlier := 0 // of the rivals sort before it
+	for series := range bySeries(claimants) {
+		if len(series) == len(claimants) && labels.Equal(series[0].name, c.pieces[0].name) {
+			return slices.Clone(has), false, nil // It must outlast w.decoded.
+		}
+		samples, err := w.decode(series, false)
+		switch order := labels.Compare(series[0].name, c.pieces[0].name); {
+		case err != nil:
+			return nil, false, err
+		case order == 0:
+			own = samples
+		case labels.Equal(series[0].name, c.live):
+			sentAsIs = samples
+		case order < 0:
+			earlier++
+			fallthrough
+		default:
+			rivals = append(rivals, samples)
+		}
+	}
+	share = outside(sentAsIs, has)
+	for i, s := range share {
+		hasIt := func(samples []sample) bool {
+			same := span{s.time, s.time + 1}.of(samples)
+			return len(same) > 0 && sameValue(same[0], s)
+		}
+		isScraped := func(samples []sample) bool {
+			before := span{s.time - lookback, s.time + 1}.of(samples)
+			return len(before) > 0 && !before[len(before)-1].stale() && samples[len(samples)-1].time >= s.time
+		}
+		if slices.ContainsFunc(rivals[:earlier], hasIt) || !hasIt(own) && slices.ContainsFunc(rivals, isScraped) {
+			share[i] = markerAt(s.time)
+		}
+	}
+	return share, len(sentAsIs) > 0, nil
+}
+
+func markerAt(t int64) sample { return sample{time: t, value: math.Float64frombits(value.StaleNaN)} }
 
 // outside returns those of some samples at whose times a query does not see another series.
 func outside(other, samples []sample) (kept []sample) {
@@ -182,21 +254,65 @@ func outside(other, samples []sample) (kept []sample) {
 	return kept
 }
 
-// yieldTo leaves out of some offered samples the time of a series' relabelled form, and ends the series wherever that takes over.
-// has is what the cluster has under the series' own labels.
-func (r *run) yieldTo(relabelled, offered, has []sample, within span) (all []sample) {
-	kept := outside(relabelled, offered)
-	r.count(Tally{Relabelled: int64(len(within.of(offered)) - len(within.of(kept)))})
+// yieldTo leaves out of some offered samples the time of a series' live form, and ends the series wherever that takes over.
+// has is what the cluster has under the series' own labels. beyond has the marker that follows the span's last sample, if it lies
+// after the span: no later part need have the series.
+func (r *run) yieldTo(form *liveForm, offered, has []sample, within span) (all, beyond []sample) {
+	uncovered := outside(form.samples, offered)
+	kept := span{math.MinInt64, min(form.sendersFrom, r.Until)}.of(uncovered)
+	n := len(within.of(uncovered))
+	r.count(Tally{Relabelled: int64(len(within.of(offered)) - n), Recent: int64(n - len(within.of(kept)))})
 	for i, s := range kept {
 		all = append(all, s)
 		until := span{s.time + 1, s.time + lookback}
 		if i+1 < len(kept) {
 			until.end = min(until.end, kept[i+1].time)
 		}
-		next := until.of(relabelled)
+		next := until.of(form.samples)
 		if j := slices.IndexFunc(next, func(s sample) bool { return !s.stale() }); j >= 0 && !s.stale() && !hasAt(has, next[j].time) {
-			all = append(all, sample{time: next[j].time, value: math.Float64frombits(value.StaleNaN)})
+			all = append(all, markerAt(next[j].time))
+			if within.start <= s.time && s.time < within.end && within.end <= next[j].time {
+				beyond = []sample{markerAt(next[j].time)}
+			}
 		}
 	}
-	return all
+	return all, beyond
+}
+
+// withoutEnds returns what the cluster has of a series, less the markers that yieldTo may have put where the source has a sample.
+func (r *run) withoutEnds(name labels.Labels, has []sample) []sample {
+	if _, changes := r.Relabelling.apply(name); !changes {
+		return has
+	}
+	return slices.DeleteFunc(slices.Clone(has), sample.stale)
+}
+
+// findRelabelledSender sets relabelledFrom, if the cluster has lately got some of the source's `up` under their live labels.
+func (ts *targets) findRelabelledSender(ctx context.Context, ups []piece) error {
+	now := time.Now().UnixMilli()
+	lately := span{now - ts.patience() - lookback, now + ahead.Milliseconds()}
+	if ts.Relabelling == nil || ts.day.end < lately.start {
+		return nil
+	}
+	ups = slices.Clone(ups)
+	for i := range ups {
+		ups[i].name, _ = ts.Relabelling.apply(ups[i].name)
+	}
+	o := outlineOf(ups)
+	pieces, err := inTimeSlices(part{span: lately}, func(p part) ([]piece, error) { return ts.readOutlined(ctx, p, o) })
+	if err != nil {
+		return err
+	}
+	stored := storedOf(pieces)
+	for _, up := range ups {
+		var w writer
+		has, err := w.decode(stored.take(up.name), true)
+		if err != nil {
+			return err
+		}
+		if len(has) > 0 && ts.isRecent(has, usualStep(has)) {
+			ts.relabelledFrom = max(ts.relabelledFrom, has[len(has)-1].time-sendersSpread)
+		}
+	}
+	return nil
 }

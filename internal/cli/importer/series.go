@@ -139,7 +139,7 @@ func (w *writer) addPieces(ctx context.Context, pieces []piece, p part, stored s
 }
 
 // addSeries takes the pieces of one series, and what the cluster has of it under the labels of live writes, if those differ.
-func (w *writer) addSeries(ctx context.Context, series []piece, p part, stored storedSeries, relabelled []sample) error {
+func (w *writer) addSeries(ctx context.Context, series []piece, p part, stored storedSeries, form *liveForm) error {
 	w.decoded = w.decoded[:0]
 	name := series[0].name
 	offers, offersErr := w.offersOf(series)
@@ -147,18 +147,19 @@ func (w *writer) addSeries(ctx context.Context, series []piece, p part, stored s
 	if err := cmp.Or(offersErr, err); err != nil {
 		return err
 	}
-	if len(relabelled) > 0 {
-		for i := range offers {
-			offers[i].samples = w.yieldTo(relabelled, offers[i].samples, has, p.span)
+	var needed, end []sample
+	for i := 0; form != nil && i < len(offers); i++ {
+		var beyond []sample
+		if offers[i].samples, beyond = w.yieldTo(form, offers[i].samples, has, p.span); end == nil {
+			end = beyond
 		}
 	}
-	var needed []sample
 	if w.isOfReplica(series) {
 		needed = p.targets.choose(name, offers, has, p.span)
 	} else if needed, err = w.reconcile(name, offers[0].samples, has, p.span); err != nil {
 		return err
 	}
-	w.add(ctx, name, needed)
+	w.add(ctx, name, append(slices.Clip(needed), end...))
 	return cmp.Or(w.err, ctx.Err())
 }
 

@@ -24,6 +24,8 @@ type targets struct {
 	byJob map[[2]string][]*target // and instance
 	// liveFrom is the latest of the targets' that have a live sender, or 0.
 	liveFrom int64
+	// relabelledFrom is the same for the series that relabelling changes. Their sender may be the source itself.
+	relabelledFrom int64
 }
 
 const (
@@ -92,11 +94,21 @@ func (r *run) hasLiveSender(offers []offer, stored []sample) bool {
 	if len(stored) == 0 {
 		return false
 	}
-	last, patience := stored[len(stored)-1].time, max(r.SendersLag.Milliseconds(), lookback)
-	if step := min(usualStep(stored), usualStep(offers[0].samples)); step < day {
+	last := stored[len(stored)-1].time
+	return r.isRecent(stored, min(usualStep(stored), usualStep(offers[0].samples))) &&
+		!slices.ContainsFunc(offers, func(o offer) bool { return hasAt(o.samples, last) })
+}
+
+// patience is how far a live sender may be behind.
+func (r *run) patience() int64 { return max(r.SendersLag.Milliseconds(), lookback) }
+
+// isRecent reports whether the last of some samples, which come at some step, may be a live sender's newest.
+func (r *run) isRecent(stored []sample, step int64) bool {
+	patience := r.patience()
+	if step < day {
 		patience += step
 	}
-	return last > time.Now().UnixMilli()-patience && !slices.ContainsFunc(offers, func(o offer) bool { return hasAt(o.samples, last) })
+	return stored[len(stored)-1].time > time.Now().UnixMilli()-patience
 }
 
 // of returns the target of a series, or nil: the one that shares most of its labels with it, and differs in none.
@@ -158,6 +170,7 @@ func (ts *targets) loadAtOnce(ctx context.Context, selector remoteread.Selector,
 			return 0, err
 		}
 		if !ts.isOfReplica(series) {
+			has := ts.withoutEnds(series[0].name, has)
 			lacking, conflicting := compare(ts.day.of(offers[0].samples), has)
 			if err := ts.checkSender(series[0].name, offers[0].samples, has, lacking, conflicting); err != nil {
 				return 0, err
@@ -172,6 +185,9 @@ func (ts *targets) loadAtOnce(ctx context.Context, selector remoteread.Selector,
 	}
 	if needed > margin {
 		return needed, nil
+	}
+	if err := ts.findRelabelledSender(ctx, pieces); err != nil {
+		return 0, err
 	}
 	for _, t := range found {
 		ts.byJob[jobOf(t.name)] = append(ts.byJob[jobOf(t.name)], t)
