@@ -8,6 +8,6 @@
 
 **Fix.** A changed series is left out after its live form's newest sample, if that is recent. One that has none is left out from a minute before the newest `up` under live labels. See [1211](1211-leave-out-the-time-of-a-relabelled-series.md).
 
-**Cost.** One more read of `up` for the present day. A sender outside HA groups that is over 5 minutes behind passes for one that has stopped, as does one that has delivered nothing yet. A second run then adds the marker, but removes no sample.
+**Cost.** One more read of `up` for the present day. If a sender has stopped, a copy from a server leaves out what followed, and says so, until the late window has passed. A sender that has delivered nothing yet, or has no `up`, is not noticed for its new series. A second run then adds the marker, but removes no sample.
 
 **Test.** `TestAnImportLeavesARelabelledSeriesToItsSender`.

@@ -139,7 +139,7 @@ func (f *importFlags) run(ctx context.Context, c *client.Client) (err error) {
 			"If you deleted those series, import from the other replica too.\n", humanize.Comma(tally.Uncovered))
 	}
 	if tally.Recent > 0 {
-		fmt.Printf("%s of the newest samples were left out, since a live sender writes their series. If that sender has stopped, run the same command again in ten minutes.\n", humanize.Comma(tally.Recent))
+		fmt.Printf("%s of the newest samples were left out, since a live sender writes their series. If that sender has stopped, run the same command again in ten minutes, or for relabelled series after the late window.\n", humanize.Comma(tally.Recent))
 	}
 	if tally.Conflicts > 0 {
 		fmt.Printf("%s samples are not stored, since the cluster has other values for them. If they are another server's, import them with a --label of their own.\n", humanize.Comma(tally.Conflicts))

@@ -57,7 +57,8 @@ func TestAnImportLeavesARelabelledSeriesToItsSender(t *testing.T) {
 	t.Parallel()
 	c, source := small(t, "--runtime-config.file", file(t, dropID)), small(t)
 	now := time.Now().Truncate(time.Second)
-	old := harness.Series(now.Add(-10*time.Minute), 15*time.Second, 40, func(int) float64 { return 1 }, "up", "instance", "old", "id", "a")
+	// The sender is 20 minutes behind.
+	old := harness.Series(now.Add(-30*time.Minute), 15*time.Second, 40, func(int) float64 { return 1 }, "up", "instance", "old", "id", "a")
 	fresh := harness.Sample(now, 1, "up", "instance", "fresh", "id", "a")
 	source.Write(old, fresh).OK()
 	c.Write(old).OK()

@@ -33,6 +33,8 @@ type Cluster struct {
 	RetentionsDiffer bool
 	// SendersLag is how late the samples of an HA sender may still come: the late window, or 0 if no such sender writes.
 	SendersLag time.Duration
+	// LateWindow is how late those of any sender may.
+	LateWindow time.Duration
 	// LiveTenant is the one tenant that senders have named, if any has.
 	LiveTenant string
 	// Tenant is the one that gets the series, in a cluster with tenants.
@@ -82,16 +84,19 @@ func Connect(ctx context.Context, c *client.Client) (Cluster, error) {
 	if cluster.Retention, err = typed.Duration(cmp.Or(settings.LongestRetention, settings.Values["retention"]), 0); err != nil {
 		return cluster, errors.New("the query node does not know the cluster's retention yet: run the same command again once `fanout status` succeeds")
 	}
+	if cluster.LateWindow, err = typed.Duration(settings.Values["late-window"], 0); err != nil {
+		return cluster, err
+	}
 	var pairs []api.HAGroup
 	if _, err := c.Get(ctx, "status/ha", nil, &pairs); err != nil {
 		return cluster, err
 	}
 	for _, group := range pairs {
 		if slices.ContainsFunc(group.Senders, func(s api.HASender) bool { return s.Role != "silent" }) {
-			cluster.SendersLag, err = typed.Duration(settings.Values["late-window"], 0)
+			cluster.SendersLag = cluster.LateWindow
 		}
 	}
-	return cluster, err
+	return cluster, nil
 }
 
 // horizon is the time of the oldest sample that the cluster keeps.

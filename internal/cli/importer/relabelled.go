@@ -140,10 +140,10 @@ func (w *writer) compareChanged(ctx context.Context, some []changed, p part, sto
 			if !shared { // or it would be ended where another replica takes over, as a series that the replica lacks
 				stored.take(c.live)
 			}
-			if last := has[len(has)-1]; w.isRecent(has, usualStep(has)) {
+			if last := has[len(has)-1]; isRecent(has, w.relabelledPatience(), usualStep(has)) {
 				form.sendersFrom = math.MaxInt64 // The sender delivers another series under these labels, and so not this one.
 				if n := len(form.samples); n > 0 && form.samples[n-1].time == last.time && form.samples[n-1].stale() == last.stale() {
-					form.sendersFrom = last.time + 1
+					form.sendersFrom = max(last.time+1, p.targets.relabelledFrom)
 				}
 			}
 		}
@@ -287,10 +287,18 @@ func (r *run) withoutEnds(name labels.Labels, has []sample) []sample {
 	return slices.DeleteFunc(slices.Clone(has), sample.stale)
 }
 
+// relabelledPatience is how far the sender of a changed series may be behind. A running server may be that sender, with a backlog.
+func (r *run) relabelledPatience() int64 {
+	if r.server == nil {
+		return r.patience()
+	}
+	return max(r.patience(), r.LateWindow.Milliseconds())
+}
+
 // findRelabelledSender sets relabelledFrom, if the cluster has lately got some of the source's `up` under their live labels.
 func (ts *targets) findRelabelledSender(ctx context.Context, ups []piece) error {
 	now := time.Now().UnixMilli()
-	lately := span{now - ts.patience() - lookback, now + ahead.Milliseconds()}
+	lately := span{now - ts.relabelledPatience() - lookback, now + ahead.Milliseconds()}
 	if ts.Relabelling == nil || ts.day.end < lately.start {
 		return nil
 	}
@@ -310,7 +318,7 @@ func (ts *targets) findRelabelledSender(ctx context.Context, ups []piece) error 
 		if err != nil {
 			return err
 		}
-		if len(has) > 0 && ts.isRecent(has, usualStep(has)) {
+		if len(has) > 0 && isRecent(has, ts.relabelledPatience(), usualStep(has)) {
 			ts.relabelledFrom = max(ts.relabelledFrom, has[len(has)-1].time-sendersSpread)
 		}
 	}

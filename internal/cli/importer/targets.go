@@ -95,7 +95,7 @@ func (r *run) hasLiveSender(offers []offer, stored []sample) bool {
 		return false
 	}
 	last := stored[len(stored)-1].time
-	return r.isRecent(stored, min(usualStep(stored), usualStep(offers[0].samples))) &&
+	return isRecent(stored, r.patience(), min(usualStep(stored), usualStep(offers[0].samples))) &&
 		!slices.ContainsFunc(offers, func(o offer) bool { return hasAt(o.samples, last) })
 }
 
@@ -103,8 +103,7 @@ func (r *run) hasLiveSender(offers []offer, stored []sample) bool {
 func (r *run) patience() int64 { return max(r.SendersLag.Milliseconds(), lookback) }
 
 // isRecent reports whether the last of some samples, which come at some step, may be a live sender's newest.
-func (r *run) isRecent(stored []sample, step int64) bool {
-	patience := r.patience()
+func isRecent(stored []sample, patience, step int64) bool {
 	if step < day {
 		patience += step
 	}
