@@ -274,6 +274,7 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [TN15](../bug-TN15-exemplars-of-a-kept-series.md) A deletion dropped the exemplars of a series that it left alone
 - [U3](../bug-U3-an-otlp-request-passed-the-memory-limit.md) An OTLP request took a node past its memory limit (not seen again)
 - [UL5](../bug-UL5-a-shard-goes-back-unnoticed.md) a series can count twice after a shard has gone back unnoticed (open)
+- [UL16](../bug-UL16-small-queries-wait-in-a-burst.md) small queries wait behind look-ups of a burst
 - [UP1](../bug-UP1-restore-ends-the-day-of-grace.md) A restored shard 0 deleted history by the backup's retention
 - [UP2](../bug-UP2-backfill-after-a-parents-restore.md) Backfills failed after a parent was restored beside its child
 - [UP3](../bug-UP3-restore-lowers-the-cluster-version.md) A restore left part of a cluster at an earlier cluster version

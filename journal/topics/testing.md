@@ -9,6 +9,7 @@
 - [640](../640-time-rules-without-the-race-detector.md) Time the rules' catching up without the race detector
 - [052](../052-lay-packages-out-by-role.md) Lay the packages out by role, and return what a cached value rests on
 - [750](../750-split-ingest.md) Give decoding, OTLP, administration and the way to leaders a package each
+- [1280](../1280-a-second-reading-of-changed-tests.md) A second reading of the tests that the fixes changed
 
 ## Replaced, wholly or in the main
 

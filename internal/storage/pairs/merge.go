@@ -133,21 +133,21 @@ func (m *Merger) pick(dst []Pick, mint, maxt int64) []Pick {
 
 // fallsFalsely reports whether one sender's trail ends lower than another's, though both may be a counter's: in their last
 // catchUp, one has risen and neither has fallen. A rule's result has a value that is older than its time, and a sender's clock may be wrong.
-// A true reset falls in every copy.
+// A true reset falls in every copy. And a counter that lags is no lower than the other copy was catchUp earlier.
 func (m *Merger) fallsFalsely(before, after []event) bool {
 	valueOf := func(e event) float64 { return m.copies[e.Copy].V[e.Index] }
 	old, e, rises := before[len(before)-1], after[len(after)-1], false
 	if m.kind == Up || old.Copy == Made || e.Copy == Made || !(valueOf(e) < valueOf(old)) {
 		return false
 	}
-	for _, trail := range [...][]event{before, after} {
+	for n, trail := range [...][]event{before, after} {
 		last := trail[len(trail)-1]
 		for i, next := len(trail)-2, valueOf(last); i >= 0 && last.T-trail[i].T <= catchUp; i-- {
 			if trail[i].ends || trail[i].Copy == Made {
 				continue
 			}
 			v := valueOf(trail[i])
-			if v > next {
+			if v > next || n == 0 && e.T-trail[i].T >= catchUp && valueOf(e) < v {
 				return false
 			}
 			rises, next = rises || v < next, v

@@ -155,6 +155,15 @@ func TestStoredSamplesOfRelabelledSeriesNeverOverlap(t *testing.T) {
 				require.NoError(t, err)
 			}
 		}
+		// Late samples may run up to a successor's first. But an origin that has been cut off so does not come back while the successor lives.
+		for i := 1; i < len(stored); i++ {
+			joins := func(i int) bool {
+				return stored[i].sentAs != stored[i-1].sentAs && !stored[i-1].isMarker && stored[i].t-stored[i-1].t <= lookback
+			}
+			if next := slices.IndexFunc(stored[i:], func(s sample) bool { return s.sentAs != stored[i].sentAs }); joins(i) && next > 0 {
+				require.False(t, joins(i+next) && stored[i+next].sentAs == stored[i-1].sentAs, "seed %d: origins alternate at %v", seed, stored[i])
+			}
+		}
 		require.Len(t, contents(t, l.Machine), len(stored), "seed %d", seed)
 		require.Equal(t, contents(t, l.Machine), contents(t, follower))
 		require.Equal(t, l.state().Holds.String(), follower.state().Holds.String())

@@ -362,6 +362,10 @@ func fallsFalsely(before, after History) bool {
 		return false
 	}
 	old, s, rises := before[len(before)-1], after[len(after)-1], false
+	// A counter that lags is no lower than the other copy was catchUp earlier.
+	if slices.ContainsFunc(before, func(o Sample) bool { return !o.Ends() && !o.Elsewhere && s.T-o.T >= catchUp && s.V < o.V }) {
+		return false
+	}
 	for _, trail := range []History{before, after} {
 		trail = slices.DeleteFunc(slices.Clone(trail), func(s Sample) bool { return s.Ends() || s.Elsewhere })
 		for i := 1; i < len(trail); i++ {

@@ -395,6 +395,32 @@ func TestKnownATakeoverSoonAfterAResetFakesNoOther(t *testing.T) {
 	known.Bug(t, "XT4b", func(t known.T) { require.LessOrEqual(t, view[0].V, view[1].V) })
 }
 
+// gapAtAFall returns how long after the leader's last sample, at 600 s, a gauge shows the standby's 0.
+func gapAtAFall(t *testing.T, interval int64, before func(at int64) float64) int64 {
+	c := scene{aAway: "603-1500"}.cluster()
+	for at := int64(300); at < 900; at += interval {
+		standby := 0.0
+		if at < 600 {
+			standby = before(at + 2)
+		}
+		if c.Write(Sent{Sample: Sample{T: (at + 2) * Second, V: standby}, Labels: seriesLabels("x", "b")}); at <= 600 {
+			c.Write(Sent{Sample: Sample{T: at * Second, V: before(at)}, Labels: seriesLabels("x", "a")})
+		}
+	}
+	return realViews(t, c)[Name("", seriesLabels("x", ""))].Within(600*Second+1, forever)[0].T/Second - 600
+}
+
+func TestARisingGaugeThatDropsAtATakeoverShowsAtOnce(t *testing.T) {
+	for _, interval := range []int64{2, 5, 10, 15} {
+		require.LessOrEqual(t, gapAtAFall(t, interval, func(at int64) float64 { return float64(at) }), 30+2*interval)
+	}
+}
+
+func TestKnownASpikeInTheLeadersLastScrapeEndsAtTheTakeover(t *testing.T) {
+	gap := gapAtAFall(t, 15, func(at int64) float64 { return float64(at / 600) })
+	known.Bug(t, "YC1", func(t known.T) { require.LessOrEqual(t, gap, int64(60)) })
+}
+
 func TestKnownAnHourlyUpShowsOnlyTheScrapesThatSucceed(t *testing.T) {
 	c := &Cluster{}
 	writeCopy(c, "pulse", "a", "0-9000")
