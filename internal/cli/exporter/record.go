@@ -41,7 +41,7 @@ func keyOf(job string) string {
 func openRecord(ctx context.Context, to place.Place, names []string) (*record, error) {
 	r := &record{to: to, key: keyOf(names[0]), Days: map[int64]*dayRecord{}}
 	files, err := to.Children(ctx, "")
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, place.ErrBrokenLink) {
 		return nil, err
 	}
 	i := slices.IndexFunc(names, func(name string) bool { return slices.Contains(files, keyOf(name)) })

@@ -19,6 +19,9 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/typed"
 )
 
+// ErrBrokenLink comes from Children, with all the names. A caller that looks only for certain ones can go on.
+var ErrBrokenLink = errors.New("a link leads nowhere")
+
 // A Place keeps files by key.
 type Place interface {
 	fmt.Stringer
@@ -118,11 +121,11 @@ func (f Folder) Children(_ context.Context, prefix string) (names []string, err 
 	for _, entry := range entries {
 		name, isFolder := entry.Name(), entry.IsDir()
 		if entry.Type() == fs.ModeSymlink {
-			info, err := os.Stat(f.Path(prefix + name))
-			if err != nil { // It may stand for anything. The folder itself does exist, so this is no fs.ErrNotExist.
-				return nil, fmt.Errorf("a link leads nowhere: %v", err)
+			info, broken := os.Stat(f.Path(prefix + name))
+			if broken != nil && err == nil { // It may stand for anything. The folder itself does exist, so this is no fs.ErrNotExist.
+				err = fmt.Errorf("%w: %v", ErrBrokenLink, broken)
 			}
-			isFolder = info.IsDir()
+			isFolder = broken == nil && info.IsDir()
 		}
 		if isFolder {
 			name += "/"
