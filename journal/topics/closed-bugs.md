@@ -395,6 +395,12 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [XZ8](../bug-XZ8-markers-are-dated-back-past-readers.md) A removed group's stale markers are dated back past its readers
 - [XZ9](../bug-XZ9-an-export-omits-samples-before-1970.md) an export omits samples before 1970
 - [XZ10](../bug-XZ10-a-new-files-alerts-run-before-their-records.md) A new file's alerts run before the rules that they read
+- [YH1](../bug-YH1-YH3-an-imports-own-markers.md) an import's own stale markers
+- [YH4](../bug-YH4-an-import-drops-a-refused-rival.md) an import drops a series that relabelling had refused
+- [YH5](../bug-YH5-naming-the-tenant-cuts-the-clusters-retention.md) naming the tenant cuts the cluster's retention
+- [YH6](../bug-YH6-an-import-stops-at-a-tenants-retention.md) an import stops at a tenant's own retention
+- [YH7](../bug-YH7-an-import-overtakes-a-relabelled-sender.md) an import overtakes a relabelled sender
+- [YH8](../bug-YH8-an-export-fails-beside-a-broken-link.md) an export fails beside a broken link
 - [YL1](../bug-YL1-settings-ignores-the-tenant-variable.md) `fanout settings` ignores `$FANOUT_TENANT`, and cuts every tenant's retention
 - [YL2](../bug-YL2-an-export-writes-both-senders.md) a plain export writes both senders of an HA pair
 - [YL3](../bug-YL3-deleting-the-standby-deletes-the-leader.md) Deleting the standby's copies deletes the leader's
@@ -411,3 +417,4 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [YR2](../bug-YR2-status-passes-beside-a-cut-off-store.md) `fanout status` passed for 5 s beside a store that had lost both peers
 - [YR3](../bug-YR3-a-backlog-of-relabelled-series-is-refused.md) A backlog of relabelled series was refused
 - [YR5](../bug-YR5-refusals-in-a-flood-for-memory-come-after-25-s.md) refusals in a flood for memory come after 25 s (open)
+- [YS1](../bug-YS1-a-late-job-escapes-the-limits.md) A job that stayed late escaped the limits on series

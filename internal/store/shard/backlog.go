@@ -23,10 +23,12 @@ const (
 // that their sender never reached. So from cluster version 5 its samples make no series active, unless the shard has room to spare.
 //
 // The series that it starts count in the period of their own time instead. Past a limit there, they are judged as timely ones are.
+// So is any series that is still being written once the period in which it arrived is over, as those of a sender that stays late are.
 type backlog struct {
 	// before is the time before which samples are a backlog. It moves only when refusals lapse: see entryWriter.
 	before int64
 	born   map[backlogScope]int64
+	older  samples.ID // series with lower ids arrived before this period
 }
 
 // A backlogScope is the shard, a job or a metric, in one period.
@@ -38,6 +40,9 @@ type backlogScope struct {
 // followBacklog follows the period. stood is the seal's clock before the entry, and now the earliest that the true time may be.
 func (a *entryWriter) followBacklog(stood, now int64, newPeriod bool) {
 	b := &a.backlog
+	if newPeriod && a.version >= version.V5 {
+		b.older = a.lineage.now.next
+	}
 	switch {
 	case a.version < version.V5:
 	case stood != 0 && a.stamp-stood > outageMillis: // A backlog may be in before that clock has heard of the outage's end.
@@ -57,7 +62,7 @@ func (a *entryWriter) isBacklog(t int64) bool {
 	return a.db.Count(samples.ActiveSeries) >= min(l.allow(write.JobMetricScope, 0), l.allow(write.JobScope, 0), l.allow(write.ShardScope, 0))/4
 }
 
-// storeBacklog is store for such a sample. It does nothing, and returns false, if that would start one series too many.
+// storeBacklog is store for such a sample. It does nothing, and returns false, for an older series, or if that would start one too many.
 func (a *entryWriter) storeBacklog(r *write.Record) (write.Reason, bool, error) {
 	if !a.resolve() {
 		scopes, hasRoom := a.backlogScopes(r.T)
@@ -73,6 +78,8 @@ func (a *entryWriter) storeBacklog(r *write.Record) (write.Reason, bool, error) 
 		for _, s := range scopes {
 			a.backlog.born[s]++
 		}
+	} else if a.id < a.backlog.older {
+		return write.Accepted, false, nil
 	}
 	a.db.Renew(a.id) // One that is active stays so while its sender catches up.
 	reason, err := a.storeUnlessHeld(r)
@@ -107,7 +114,7 @@ type backlogPart struct {
 func (backlogPart) reset(m *Machine) { m.backlog = backlog{} }
 
 func (backlogPart) save(m *Machine, s *shardpb.State) {
-	s.BacklogBefore = m.backlog.before
+	s.BacklogBefore, s.BacklogOlder = m.backlog.before, uint32(m.backlog.older)
 	byTime := func(a, b backlogScope) int { return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(a.hash, b.hash)) }
 	for _, scope := range slices.SortedFunc(maps.Keys(m.backlog.born), byTime) {
 		s.BacklogBirths = append(s.BacklogBirths, &shardpb.BacklogBirths{Ends: scope.ends, Hash: scope.hash, Series: m.backlog.born[scope]})
@@ -115,7 +122,7 @@ func (backlogPart) save(m *Machine, s *shardpb.State) {
 }
 
 func (backlogPart) load(m *Machine, s *shardpb.State) error {
-	m.backlog = backlog{s.BacklogBefore, map[backlogScope]int64{}}
+	m.backlog = backlog{s.BacklogBefore, map[backlogScope]int64{}, samples.ID(s.BacklogOlder)}
 	for _, b := range s.BacklogBirths {
 		m.backlog.born[backlogScope{b.Ends, b.Hash}] = b.Series
 	}

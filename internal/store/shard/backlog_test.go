@@ -10,6 +10,7 @@ import (
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/samples"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // One metric may have 70 active series. Its sender starts 20 a minute, so it has at most 40.
@@ -65,4 +66,31 @@ func limitedAtV5(t *testing.T, maxSeries int64) *leader {
 	l := limitedTo(t, maxSeries)
 	l.change(func(s *settings.Settings) { s.ClusterVersion = version.V5 })
 	return l
+}
+
+func TestAJobThatStaysLateKeepsToItsLimitAndHoldsItsRoom(t *testing.T) {
+	l := limitedAtV5(t, 100)
+	l.change(func(s *settings.Settings) { s.LateWindow, s.MaxSeriesPerJob = time.Hour, 20 })
+	l.wait(hour / 2)
+	stored := 0
+	for sent := 10; sent <= 100; sent += 10 {
+		l.wait(minute)
+		require.Empty(t, l.write(many("timely", "m", 0, 10, l.now)...))
+		stored = sent - len(l.write(many("late", "n", 0, sent, l.now-10*minute)...))
+	}
+	require.LessOrEqual(t, stored, 20+10, "its limit, and those that have just begun")
+	require.EqualValues(t, 10+20, l.db.Count(samples.ActiveSeries))
+}
+
+// The job has 40 series at any time, and may have 60.
+func TestKnownSeriesThatEndedInAnOutageLeaveTheirRoom(t *testing.T) {
+	l := limitedAtV5(t, 1000)
+	l.change(func(s *settings.Settings) { s.LateWindow, s.MaxSeriesPerJob = time.Hour, 60 })
+	l.wait(hour / 2)
+	require.Empty(t, l.write(many("j", "m", 0, 40, l.now)...))
+	l.now += 10 * minute
+	l.wait(second)
+	require.Empty(t, l.write(many("j", "m", 40, 40, l.now-5*minute)...))
+	refused := l.write(many("j", "m", 40, 40, l.now)...)
+	known.Bug(t, "YS2", func(t known.T) { require.Empty(t, refused) })
 }

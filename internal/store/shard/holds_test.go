@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/base/settings"
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/exemplars"
@@ -46,6 +47,9 @@ func (l *leader) sendRelabelled(at int64, texts string) (sent int, _ []write.Ref
 		r := float(text[:1], epoch+at*second, 1)
 		if name := text[:1]; strings.EqualFold(name, "h") { // the copies of two senders
 			r.Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "h", pairs.StoredLabel, pairs.Source{Group: 1, Sender: pairs.Sender(name)}.Value()))
+		}
+		if text[0] == 't' { // of another tenant
+			r.Labels = samples.AppendKey(nil, labels.FromStrings("__name__", "t", tenant.StoredLabel, "other"))
 		}
 		if strings.HasSuffix(text, "!") {
 			r.F = staleMarker
@@ -277,8 +281,8 @@ func TestKnownRelabellingMergesNoSeriesOfDifferentSenders(t *testing.T) {
 
 func TestASuccessorWaitsForAHoldersBacklog(t *testing.T) {
 	l := newLeaderAt(t, version.V5)
-	l.sendRelabelled(0, "a1 b1 c1")
-	l.sendRelabelled(15, "a1 b1 c1")
+	l.sendRelabelled(0, "a1 b1 c1 t1")
+	l.sendRelabelled(15, "a1 b1 c1 t1")
 	l.now += 2 * minute // an outage
 	send := func(at int64, texts string) write.Reason {
 		checkpoint(t, l.Machine)
@@ -301,4 +305,5 @@ func TestASuccessorWaitsForAHoldersBacklog(t *testing.T) {
 	l.wait(holderPatience)
 	require.Equal(t, write.Merged, send(100, "b2"), "its holder sends nothing")
 	require.Equal(t, write.Merged, send(100, "c2"), "and then the sender is not stalled again")
+	require.Equal(t, write.HolderLags, send(100, "t2"))
 }

@@ -22,7 +22,14 @@ type holdTable struct {
 	whole   map[samples.ID]hold // each has a holder too
 	tenures int                 // of those
 
-	impatientUntil int64 // the stamp up to which no holder is awaited
+	impatientUntil map[uint64]int64 // by a hash of a tenant, the stamp up to which none of its holders is awaited
+}
+
+func (t *holdTable) losePatience(tenant uint64, until int64) {
+	if t.impatientUntil == nil {
+		t.impatientUntil = map[uint64]int64{}
+	}
+	t.impatientUntil[tenant] = until
 }
 
 const pageIDs = 4096
@@ -137,6 +144,7 @@ func (t *holdTable) dropIn(page int, unwanted func(samples.ID) bool) {
 // forgetHolds drops what the seal has passed. It looks into a page only if that has a series which may have ended.
 func (m *Machine) forgetHolds() {
 	t, seal := &m.holds, m.seal.Through
+	maps.DeleteFunc(t.impatientUntil, func(_ uint64, until int64) bool { return until <= m.stamp })
 	for id, h := range t.whole {
 		if h.end() <= seal {
 			t.keepOnlyHolder(id)
@@ -180,7 +188,10 @@ func (holdsPart) save(m *Machine, s *shardpb.State) {
 	if t.holders == 0 && m.untold.ids == 0 {
 		return
 	}
-	p := &shardpb.Holds{UntoldIds: uint32(m.untold.ids), UntoldThrough: m.untold.through, ImpatientUntil: t.impatientUntil, Holders: make([]uint32, 0, t.holders)}
+	p := &shardpb.Holds{UntoldIds: uint32(m.untold.ids), UntoldThrough: m.untold.through, Holders: make([]uint32, 0, t.holders)}
+	for _, tenant := range slices.Sorted(maps.Keys(t.impatientUntil)) {
+		p.Impatient, p.ImpatientUntil = append(p.Impatient, tenant), append(p.ImpatientUntil, t.impatientUntil[tenant])
+	}
 	for number, page := range t.pages {
 		if page != nil {
 			p.Pages, p.Has = append(p.Pages, uint32(number)), append(p.Has, page.has[:]...)
@@ -203,7 +214,7 @@ func (holdsPart) save(m *Machine, s *shardpb.State) {
 
 func (holdsPart) load(m *Machine, s *shardpb.State) error {
 	p, t, holders, tenures := s.Holds, &m.holds, 0, 0
-	m.holds, m.untold = holdTable{impatientUntil: p.GetImpatientUntil()}, untold{samples.ID(p.GetUntoldIds()), p.GetUntoldThrough()}
+	m.holds, m.untold = holdTable{}, untold{samples.ID(p.GetUntoldIds()), p.GetUntoldThrough()}
 	for _, word := range p.GetHas() {
 		holders += bits.OnesCount64(word)
 	}
@@ -211,9 +222,12 @@ func (holdsPart) load(m *Machine, s *shardpb.State) error {
 		tenures += int(n)
 	}
 	hashes, times := p.GetSentAs(), p.GetTimes()
-	if n := len(p.GetIds()); len(p.GetHas()) != len(p.GetPages())*pageIDs/64 || len(p.GetHolders()) != holders ||
+	if n := len(p.GetIds()); len(p.GetHas()) != len(p.GetPages())*pageIDs/64 || len(p.GetHolders()) != holders || len(p.GetImpatient()) != len(p.GetImpatientUntil()) ||
 		len(p.GetTenures()) != n || slices.Contains(p.GetTenures(), 0) || len(hashes) != 2*tenures || len(times) != 5*(n+tenures) {
 		return errors.New("the holds on relabelled series are malformed")
+	}
+	for i, tenant := range p.GetImpatient() {
+		t.losePatience(tenant, p.ImpatientUntil[i])
 	}
 	for i, number := range p.GetPages() {
 		page := t.page(int(number))

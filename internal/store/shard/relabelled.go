@@ -6,9 +6,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/prometheus/prometheus/model/value"
 	"github.com/prometheus/prometheus/tsdb/chunkenc"
 
+	"github.com/fanoutdb/fanout/internal/base/tenant"
 	"github.com/fanoutdb/fanout/internal/base/version"
 	"github.com/fanoutdb/fanout/internal/cluster/write"
 	"github.com/fanoutdb/fanout/internal/storage/pairs"
@@ -152,16 +154,24 @@ const (
 // awaits reports whether a sample at some time must be sent again, since the holder's samples up to then may still be on their way.
 // They may if it has missed a scrape by that time, and a marker that was on time would have come by now. A sender's queues drain at different speeds.
 func (a *entryWriter) awaits(h *hold, holder life, interval, t int64) bool {
-	last := holder.last()
+	last, owner := holder.last(), a.ownerOf(a.id)
 	switch {
-	case 2*(t-last) <= 3*interval || a.stamp-last <= 3*interval || a.stamp < a.holds.impatientUntil:
+	case 2*(t-last) <= 3*interval || a.stamp-last <= 3*interval || a.stamp < a.holds.impatientUntil[owner]:
 		return false
 	case h.awaited != holder:
 		h.awaited, h.awaitedUntil = holder, a.stamp+holderPatience
 	case h.awaitedUntil != 0 && a.stamp >= h.awaitedUntil:
-		h.awaitedUntil, a.holds.impatientUntil = 0, a.stamp+impatientFor
+		h.awaitedUntil = 0
+		a.holds.losePatience(owner, a.stamp+impatientFor)
 	}
 	return h.awaitedUntil != 0
+}
+
+// ownerOf returns a hash of a series' tenant.
+func (m *Machine) ownerOf(id samples.ID) uint64 {
+	view := m.db.View()
+	defer view.Close()
+	return xxhash.Sum64String(samples.KeyValue(view.AppendKey(nil, id), tenant.StoredLabel))
 }
 
 // intervalBefore returns how long before some time the current series has its last sample, or usualInterval if it has none lately.
@@ -193,7 +203,7 @@ func (a *entryWriter) fitHolds() {
 	for _, id := range a.judging.madeWhole {
 		if a.holds.wholeBytes() > a.header.room.bytes/8 {
 			a.holds.keepOnlyHolder(id)
-			a.holds.impatientUntil = a.stamp + impatientFor // A wait could not be timed.
+			a.holds.losePatience(a.ownerOf(id), a.stamp+impatientFor) // A wait could not be timed.
 		}
 	}
 }

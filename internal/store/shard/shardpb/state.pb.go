@@ -68,6 +68,7 @@ type State struct {
 	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                       // from cluster version 5
 	BacklogBefore int64                  `protobuf:"varint,270,opt,name=backlog_before,json=backlogBefore,proto3" json:"backlog_before,omitempty"` // from cluster version 5
 	BacklogBirths []*BacklogBirths       `protobuf:"bytes,271,rep,name=backlog_births,json=backlogBirths,proto3" json:"backlog_births,omitempty"`  // likewise
+	BacklogOlder  uint32                 `protobuf:"varint,272,opt,name=backlog_older,json=backlogOlder,proto3" json:"backlog_older,omitempty"`    // likewise
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +355,13 @@ func (x *State) GetBacklogBirths() []*BacklogBirths {
 	return nil
 }
 
+func (x *State) GetBacklogOlder() uint32 {
+	if x != nil {
+		return x.BacklogOlder
+	}
+	return 0
+}
+
 type Holds struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Pages          []uint32               `protobuf:"varint,7,rep,packed,name=pages,proto3" json:"pages,omitempty"`                  // the numbers of those that have a holder, each of 4,096 ids
@@ -365,7 +373,8 @@ type Holds struct {
 	Times          []int64                `protobuf:"fixed64,3,rep,packed,name=times,proto3" json:"times,omitempty"`                 // for each id: since, refused from, refused to, awaited until and awaited; then first, last, barred, rivals and other rivals for each of its tenures
 	UntoldIds      uint32                 `protobuf:"varint,5,opt,name=untold_ids,json=untoldIds,proto3" json:"untold_ids,omitempty"`
 	UntoldThrough  int64                  `protobuf:"varint,6,opt,name=untold_through,json=untoldThrough,proto3" json:"untold_through,omitempty"`
-	ImpatientUntil int64                  `protobuf:"varint,10,opt,name=impatient_until,json=impatientUntil,proto3" json:"impatient_until,omitempty"`
+	Impatient      []uint64               `protobuf:"fixed64,10,rep,packed,name=impatient,proto3" json:"impatient,omitempty"`                                // hashes of tenants
+	ImpatientUntil []int64                `protobuf:"varint,11,rep,packed,name=impatient_until,json=impatientUntil,proto3" json:"impatient_until,omitempty"` // beside those
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -463,11 +472,18 @@ func (x *Holds) GetUntoldThrough() int64 {
 	return 0
 }
 
-func (x *Holds) GetImpatientUntil() int64 {
+func (x *Holds) GetImpatient() []uint64 {
+	if x != nil {
+		return x.Impatient
+	}
+	return nil
+}
+
+func (x *Holds) GetImpatientUntil() []int64 {
 	if x != nil {
 		return x.ImpatientUntil
 	}
-	return 0
+	return nil
 }
 
 type Grace struct {
@@ -2040,7 +2056,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xfa\v\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xa0\f\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -2082,7 +2098,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x04cold\x18\xaa\x01 \x01(\v2\x12.fanout.shard.ColdR\x04cold\x12*\n" +
 	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holds\x12&\n" +
 	"\x0ebacklog_before\x18\x8e\x02 \x01(\x03R\rbacklogBefore\x12C\n" +
-	"\x0ebacklog_births\x18\x8f\x02 \x03(\v2\x1b.fanout.shard.BacklogBirthsR\rbacklogBirthsJ\x04\bQ\x10R\"\x93\x02\n" +
+	"\x0ebacklog_births\x18\x8f\x02 \x03(\v2\x1b.fanout.shard.BacklogBirthsR\rbacklogBirths\x12$\n" +
+	"\rbacklog_older\x18\x90\x02 \x01(\rR\fbacklogOlderJ\x04\bQ\x10R\"\xb1\x02\n" +
 	"\x05Holds\x12\x14\n" +
 	"\x05pages\x18\a \x03(\rR\x05pages\x12\x10\n" +
 	"\x03has\x18\b \x03(\x06R\x03has\x12\x18\n" +
@@ -2093,9 +2110,10 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05times\x18\x03 \x03(\x10R\x05times\x12\x1d\n" +
 	"\n" +
 	"untold_ids\x18\x05 \x01(\rR\tuntoldIds\x12%\n" +
-	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\x12'\n" +
-	"\x0fimpatient_until\x18\n" +
-	" \x01(\x03R\x0eimpatientUntil\"7\n" +
+	"\x0euntold_through\x18\x06 \x01(\x03R\runtoldThrough\x12\x1c\n" +
+	"\timpatient\x18\n" +
+	" \x03(\x06R\timpatient\x12'\n" +
+	"\x0fimpatient_until\x18\v \x03(\x03R\x0eimpatientUntil\"7\n" +
 	"\x05Grace\x12\x18\n" +
 	"\ahorizon\x18\x01 \x01(\fR\ahorizon\x12\x14\n" +
 	"\x05since\x18\x02 \x01(\x03R\x05since\"\xdb\x01\n" +
