@@ -10,6 +10,6 @@ This is also YS3.
 
 **Fix.** That holds only until the end of the period in which the series arrived. A backlog that drains brings and ends its series within one, and a late sender's go on into the next.
 
-**Cost.** A drain that spans a period's end activates the series that are live at that point of it.
+**Cost.** A late job can still pass its limit by the series that began in this period: the same script now has 690 for 600. A drain that spans a period's end activates the series that are live at that point of it.
 
 **Test:** `TestAJobThatStaysLateKeepsToItsLimitAndHoldsItsRoom`.
