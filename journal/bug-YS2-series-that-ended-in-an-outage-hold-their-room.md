@@ -1,6 +1,8 @@
 # YS2: Series that ended in an outage hold their room (open)
 
-**Found by** a model that tried to break the fix of XN4. `8d057ec8` loses four times as many samples here.
+This is also YC3.
+
+**Found by** two models that tried to break the fix of XN4. `8d057ec8` loses four times as many samples here.
 
 **How it shows.** A job always has 600 series, under a limit of 900, and all are replaced during an outage. Its backlog is stored. Half of each later scrape then gets 400, for over a period.
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fanoutdb/fanout/internal/base/bubble"
 	"github.com/fanoutdb/fanout/internal/store/storetest"
+	"github.com/fanoutdb/fanout/test/known"
 )
 
 // Prometheus takes a long wait for slowness, and then drops its queue to add connections.
@@ -33,4 +34,18 @@ func TestASenderGetsItsAnswerSoonWithoutAQuorum(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestKnownASenderGetsItsAnswerSoonWhileAllStoresHang(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		requireStatus(t, http.StatusNoContent, c.write(point("a", time.Now().UnixMilli(), 1)))
+		for _, s := range c.Stores {
+			s.Deaf.Store(true)
+			s.Hung.Store(true)
+		}
+		began := time.Now()
+		requireStatus(t, http.StatusServiceUnavailable, c.write(point("a", began.UnixMilli()+1, 1)))
+		known.Bug(t, "YC4", func(t known.T) { require.Less(t, time.Since(began), writeTimeout/4) })
+	})
 }

@@ -93,6 +93,7 @@
 - [XZ11](../bug-XZ11-copies-that-are-handed-over-lack-their-turns.md) copies that are handed over lack their turns (open)
 - [YC1](../bug-YC1-a-takeover-freezes-a-gauge.md) A gauge that falls at a takeover keeps its old value (open in part)
 - [YC2](../bug-YC2-the-seal-overtakes-a-starved-sender.md) The seal overtakes a sender that its tenant's rate starves (open)
+- [YC4](../bug-YC4-some-503s-still-take-8-s.md) Without a quorum, some writes still wait 8 s for their 503 (open)
 - [YH2](../bug-YH2-an-old-clusters-partial-restore-shows.md) An old cluster's partial restore shows (open in part)
 - [YN2](../bug-YN2-relabelling-merges-different-senders.md) Relabelling merges the series of different HA senders (open)
 - [YS2](../bug-YS2-series-that-ended-in-an-outage-hold-their-room.md) Series that ended in an outage hold their room (open)
