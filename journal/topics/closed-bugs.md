@@ -418,3 +418,5 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [YR3](../bug-YR3-a-backlog-of-relabelled-series-is-refused.md) A backlog of relabelled series was refused
 - [YR5](../bug-YR5-refusals-in-a-flood-for-memory-come-after-25-s.md) refusals in a flood for memory come after 25 s (open)
 - [YS1](../bug-YS1-a-late-job-escapes-the-limits.md) A job that stayed late escaped the limits on series
+- [YZ1](../bug-YZ1-an-import-divides-for-ever.md) An import beside relabelling divided a part for ever
+- [YZ3](../bug-YZ3-an-import-takes-itself-for-a-sender.md) A second import takes the first for a live sender (open)

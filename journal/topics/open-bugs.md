@@ -97,3 +97,4 @@
 - [YH2](../bug-YH2-an-old-clusters-partial-restore-shows.md) An old cluster's partial restore shows (open in part)
 - [YN2](../bug-YN2-relabelling-merges-different-senders.md) Relabelling merges the series of different HA senders (open)
 - [YS2](../bug-YS2-series-that-ended-in-an-outage-hold-their-room.md) Series that ended in an outage hold their room (open)
+- [YZ2](../bug-YZ2-a-backlog-of-returning-series-is-refused.md) A backlog of series that return is refused (open in part)

@@ -161,7 +161,7 @@ type liveForm struct {
 }
 
 // readLiveForms returns what the cluster has under the live labels of some series, and the source's series that would get
-// those labels, among which are these. Both are by those labels, and valid until done is called.
+// those labels, among which are these, unless they are too many to read. Both are by those labels, and valid until done is called.
 func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, claimants storedSeries, done func(), _ error) {
 	o := outline{labels.EmptyLabels(), map[string][]string{}}
 	for _, c := range some {
@@ -182,6 +182,10 @@ func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, 
 		}
 	}
 	own, done, err := p.targets.from.read(ctx, part{span: p.widened(), selector: o.choices()})
+	if _, isLarge := errors.AsType[tooLarge](err); isLarge { // Dividing the series or their part need not shrink this read.
+		r.Logger.Warn("too many series could have the same labels after relabelling to check whether any two do, so each is taken to have its own", "series", some[0].pieces[0].name)
+		own, err = nil, nil
+	}
 	claimants = storedSeries{}
 	for _, piece := range own {
 		name, _ := r.Relabelling.apply(piece.name)

@@ -24,11 +24,13 @@ const (
 //
 // The series that it starts count in the period of their own time instead. Past a limit there, they are judged as timely ones are.
 // So is any series that is still being written once the period in which it arrived is over, as those of a sender that stays late are.
+// That does not hold for the samples of an outage of the cluster, which come to an end by themselves.
 type backlog struct {
 	// before is the time before which samples are a backlog. It moves only when refusals lapse: see entryWriter.
-	before int64
-	born   map[backlogScope]int64
-	older  samples.ID // series with lower ids arrived before this period
+	before      int64
+	born        map[backlogScope]int64
+	older       samples.ID // series with lower ids arrived before this period
+	outageEnded int64
 }
 
 // A backlogScope is the shard, a job or a metric, in one period.
@@ -46,7 +48,7 @@ func (a *entryWriter) followBacklog(stood, now int64, newPeriod bool) {
 	switch {
 	case a.version < version.V5:
 	case stood != 0 && a.stamp-stood > outageMillis: // A backlog may be in before that clock has heard of the outage's end.
-		b.before, a.lapsed = now, a.limitedAt
+		b.before, b.outageEnded, a.lapsed = now, now, a.limitedAt
 	case newPeriod:
 		b.before = min(max(b.before, now-max(a.settings.SeriesIdleAfter.Milliseconds(), outageMillis)), now)
 		maps.DeleteFunc(b.born, func(s backlogScope, _ int64) bool { return s.ends <= a.seal.Through })
@@ -78,7 +80,7 @@ func (a *entryWriter) storeBacklog(r *write.Record) (write.Reason, bool, error) 
 		for _, s := range scopes {
 			a.backlog.born[s]++
 		}
-	} else if a.id < a.backlog.older {
+	} else if a.id < a.backlog.older && r.T >= a.backlog.outageEnded {
 		return write.Accepted, false, nil
 	}
 	a.db.Renew(a.id) // One that is active stays so while its sender catches up.
@@ -114,7 +116,7 @@ type backlogPart struct {
 func (backlogPart) reset(m *Machine) { m.backlog = backlog{} }
 
 func (backlogPart) save(m *Machine, s *shardpb.State) {
-	s.BacklogBefore, s.BacklogOlder = m.backlog.before, uint32(m.backlog.older)
+	s.BacklogBefore, s.BacklogOlder, s.BacklogOutageEnded = m.backlog.before, uint32(m.backlog.older), m.backlog.outageEnded
 	byTime := func(a, b backlogScope) int { return cmp.Or(cmp.Compare(a.ends, b.ends), cmp.Compare(a.hash, b.hash)) }
 	for _, scope := range slices.SortedFunc(maps.Keys(m.backlog.born), byTime) {
 		s.BacklogBirths = append(s.BacklogBirths, &shardpb.BacklogBirths{Ends: scope.ends, Hash: scope.hash, Series: m.backlog.born[scope]})
@@ -122,7 +124,7 @@ func (backlogPart) save(m *Machine, s *shardpb.State) {
 }
 
 func (backlogPart) load(m *Machine, s *shardpb.State) error {
-	m.backlog = backlog{s.BacklogBefore, map[backlogScope]int64{}, samples.ID(s.BacklogOlder)}
+	m.backlog = backlog{s.BacklogBefore, map[backlogScope]int64{}, samples.ID(s.BacklogOlder), s.BacklogOutageEnded}
 	for _, b := range s.BacklogBirths {
 		m.backlog.born[backlogScope{b.Ends, b.Hash}] = b.Series
 	}

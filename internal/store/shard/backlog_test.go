@@ -94,3 +94,29 @@ func TestKnownSeriesThatEndedInAnOutageLeaveTheirRoom(t *testing.T) {
 	refused := l.write(many("j", "m", 40, 40, l.now)...)
 	known.Bug(t, "YS2", func(t known.T) { require.Empty(t, refused) })
 }
+
+// Five tasks of 20 series take turns, each with the same labels every time. The job may have 50.
+func backlogOfReturningSeries(t *testing.T, pass func(*leader)) (refused []write.Refusal) {
+	l := limitedAtV5(t, 1000)
+	l.change(func(s *settings.Settings) { s.LateWindow, s.MaxSeriesPerJob = time.Hour, 50 })
+	l.wait(hour / 2)
+	for task := range 5 {
+		l.wait(3 * minute)
+		require.Empty(t, l.write(many("j", "m", 20*task, 20, l.now)...))
+	}
+	began := l.now
+	pass(l)
+	for task := range 4 {
+		refused = append(refused, l.write(many("j", "m", 20*task, 20, began+int64(task+1)*3*minute)...)...)
+	}
+	return refused
+}
+
+func TestSeriesThatReturnInAnOutagePassNoLimit(t *testing.T) {
+	require.Empty(t, backlogOfReturningSeries(t, func(l *leader) { l.now += 15 * minute; l.wait(second) }))
+}
+
+func TestKnownSeriesThatReturnWhileTheirSenderIsAwayPassNoLimit(t *testing.T) {
+	refused := backlogOfReturningSeries(t, func(l *leader) { l.wait(15 * minute) })
+	known.Bug(t, "YZ2", func(t known.T) { require.Empty(t, refused) })
+}

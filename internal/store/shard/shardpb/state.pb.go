@@ -31,46 +31,47 @@ const (
 // State is the part of a checkpoint that is not samples. Times are Unix milliseconds.
 // The Go type of the same name explains each message's fields.
 type State struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cluster       string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Shard         uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
-	Recovery      uint64                 `protobuf:"varint,3,opt,name=recovery,proto3" json:"recovery,omitempty"`  // of the last entry
-	Stamp         int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`        // of the last entry
-	Proposer      uint64                 `protobuf:"fixed64,5,opt,name=proposer,proto3" json:"proposer,omitempty"` // of the last entry
-	Eras          []*Era                 `protobuf:"bytes,6,rep,name=eras,proto3" json:"eras,omitempty"`
-	Leads         []*Lead                `protobuf:"bytes,7,rep,name=leads,proto3" json:"leads,omitempty"`
-	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
-	Settling      *Settling              `protobuf:"bytes,30,opt,name=settling,proto3" json:"settling,omitempty"`
-	LimitedAt     int64                  `protobuf:"varint,9,opt,name=limited_at,json=limitedAt,proto3" json:"limited_at,omitempty"`
-	Lapsed        int64                  `protobuf:"varint,10,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
-	StoredLimit   int64                  `protobuf:"varint,40,opt,name=stored_limit,json=storedLimit,proto3" json:"stored_limit,omitempty"` // on series, as of the last entry
-	Period        *Period                `protobuf:"bytes,11,opt,name=period,proto3" json:"period,omitempty"`
-	Settings      *settingspb.Settings   `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
-	Expiry        *Expiry                `protobuf:"bytes,13,opt,name=expiry,proto3" json:"expiry,omitempty"`
-	Changes       *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
-	ElectionsV1   []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
-	Rulings       *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
-	Copies        *Copies                `protobuf:"bytes,21,opt,name=copies,proto3" json:"copies,omitempty"`                           // from the first pulse of an HA sender on
-	RuleGroups    *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
-	Table         *placementpb.Change    `protobuf:"bytes,71,opt,name=table,proto3" json:"table,omitempty"`                             // likewise, from cluster version 4
-	Lineage       *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	Hash          *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
-	Version       uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                                   // the cluster version that the shard has reached
-	Births        []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                      // those that led to the shard, and then those of its children
-	LastDeletion  *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`      // if there has been one
-	Ungrouped     []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                                // the series whose latest sample came from no HA sender
-	Tombstones    []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                              // by level; from cluster version 4
-	Exemplars     *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                                // likewise
-	Fence         *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                       // likewise
-	Retired       []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                                   // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
-	Graces        []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                     // likewise; only in the shard that decides the settings
-	Cold          *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                         // likewise, once the cluster has had a local retention
-	Holds         *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                       // from cluster version 5
-	BacklogBefore int64                  `protobuf:"varint,270,opt,name=backlog_before,json=backlogBefore,proto3" json:"backlog_before,omitempty"` // from cluster version 5
-	BacklogBirths []*BacklogBirths       `protobuf:"bytes,271,rep,name=backlog_births,json=backlogBirths,proto3" json:"backlog_births,omitempty"`  // likewise
-	BacklogOlder  uint32                 `protobuf:"varint,272,opt,name=backlog_older,json=backlogOlder,proto3" json:"backlog_older,omitempty"`    // likewise
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	Cluster            string                 `protobuf:"bytes,1,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Shard              uint32                 `protobuf:"varint,2,opt,name=shard,proto3" json:"shard,omitempty"`
+	Recovery           uint64                 `protobuf:"varint,3,opt,name=recovery,proto3" json:"recovery,omitempty"`  // of the last entry
+	Stamp              int64                  `protobuf:"varint,4,opt,name=stamp,proto3" json:"stamp,omitempty"`        // of the last entry
+	Proposer           uint64                 `protobuf:"fixed64,5,opt,name=proposer,proto3" json:"proposer,omitempty"` // of the last entry
+	Eras               []*Era                 `protobuf:"bytes,6,rep,name=eras,proto3" json:"eras,omitempty"`
+	Leads              []*Lead                `protobuf:"bytes,7,rep,name=leads,proto3" json:"leads,omitempty"`
+	Seal               *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`
+	Settling           *Settling              `protobuf:"bytes,30,opt,name=settling,proto3" json:"settling,omitempty"`
+	LimitedAt          int64                  `protobuf:"varint,9,opt,name=limited_at,json=limitedAt,proto3" json:"limited_at,omitempty"`
+	Lapsed             int64                  `protobuf:"varint,10,opt,name=lapsed,proto3" json:"lapsed,omitempty"`
+	StoredLimit        int64                  `protobuf:"varint,40,opt,name=stored_limit,json=storedLimit,proto3" json:"stored_limit,omitempty"` // on series, as of the last entry
+	Period             *Period                `protobuf:"bytes,11,opt,name=period,proto3" json:"period,omitempty"`
+	Settings           *settingspb.Settings   `protobuf:"bytes,12,opt,name=settings,proto3" json:"settings,omitempty"`
+	Expiry             *Expiry                `protobuf:"bytes,13,opt,name=expiry,proto3" json:"expiry,omitempty"`
+	Changes            *ChangeLog             `protobuf:"bytes,14,opt,name=changes,proto3" json:"changes,omitempty"`
+	ElectionsV1        []byte                 `protobuf:"bytes,15,opt,name=elections_v1,json=electionsV1,proto3" json:"elections_v1,omitempty"`
+	Rulings            *ha.State              `protobuf:"bytes,20,opt,name=rulings,proto3" json:"rulings,omitempty"`
+	Copies             *Copies                `protobuf:"bytes,21,opt,name=copies,proto3" json:"copies,omitempty"`                           // from the first pulse of an HA sender on
+	RuleGroups         *rulestore.State       `protobuf:"bytes,70,opt,name=rule_groups,json=ruleGroups,proto3" json:"rule_groups,omitempty"` // only in the shard that decides the settings
+	Table              *placementpb.Change    `protobuf:"bytes,71,opt,name=table,proto3" json:"table,omitempty"`                             // likewise, from cluster version 4
+	Lineage            *Lineage               `protobuf:"bytes,16,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	Hash               *ApplyHash             `protobuf:"bytes,24,opt,name=hash,proto3" json:"hash,omitempty"`
+	Version            uint32                 `protobuf:"varint,17,opt,name=version,proto3" json:"version,omitempty"`                                                    // the cluster version that the shard has reached
+	Births             []*Birth               `protobuf:"bytes,50,rep,name=births,proto3" json:"births,omitempty"`                                                       // those that led to the shard, and then those of its children
+	LastDeletion       *LastDeletion          `protobuf:"bytes,80,opt,name=last_deletion,json=lastDeletion,proto3" json:"last_deletion,omitempty"`                       // if there has been one
+	Ungrouped          []*ha.IdPage           `protobuf:"bytes,57,rep,name=ungrouped,proto3" json:"ungrouped,omitempty"`                                                 // the series whose latest sample came from no HA sender
+	Tombstones         []*Tombstones          `protobuf:"bytes,90,rep,name=tombstones,proto3" json:"tombstones,omitempty"`                                               // by level; from cluster version 4
+	Exemplars          *exemplarspb.List      `protobuf:"bytes,91,opt,name=exemplars,proto3" json:"exemplars,omitempty"`                                                 // likewise
+	Fence              *Fence                 `protobuf:"bytes,100,opt,name=fence,proto3" json:"fence,omitempty"`                                                        // likewise
+	Retired            []byte                 `protobuf:"bytes,120,opt,name=retired,proto3" json:"retired,omitempty"`                                                    // likewise: a fanout.retention.Horizons, before which the shard has deleted samples
+	Graces             []*Grace               `protobuf:"bytes,121,rep,name=graces,proto3" json:"graces,omitempty"`                                                      // likewise; only in the shard that decides the settings
+	Cold               *Cold                  `protobuf:"bytes,170,opt,name=cold,proto3" json:"cold,omitempty"`                                                          // likewise, once the cluster has had a local retention
+	Holds              *Holds                 `protobuf:"bytes,180,opt,name=holds,proto3" json:"holds,omitempty"`                                                        // from cluster version 5
+	BacklogBefore      int64                  `protobuf:"varint,270,opt,name=backlog_before,json=backlogBefore,proto3" json:"backlog_before,omitempty"`                  // from cluster version 5
+	BacklogBirths      []*BacklogBirths       `protobuf:"bytes,271,rep,name=backlog_births,json=backlogBirths,proto3" json:"backlog_births,omitempty"`                   // likewise
+	BacklogOlder       uint32                 `protobuf:"varint,272,opt,name=backlog_older,json=backlogOlder,proto3" json:"backlog_older,omitempty"`                     // likewise
+	BacklogOutageEnded int64                  `protobuf:"varint,273,opt,name=backlog_outage_ended,json=backlogOutageEnded,proto3" json:"backlog_outage_ended,omitempty"` // likewise
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *State) Reset() {
@@ -358,6 +359,13 @@ func (x *State) GetBacklogBirths() []*BacklogBirths {
 func (x *State) GetBacklogOlder() uint32 {
 	if x != nil {
 		return x.BacklogOlder
+	}
+	return 0
+}
+
+func (x *State) GetBacklogOutageEnded() int64 {
+	if x != nil {
+		return x.BacklogOutageEnded
 	}
 	return 0
 }
@@ -2056,7 +2064,7 @@ var File_internal_store_shard_shardpb_state_proto protoreflect.FileDescriptor
 
 const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\n" +
-	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xa0\f\n" +
+	"(internal/store/shard/shardpb/state.proto\x12\ffanout.shard\x1a3internal/base/placement/placementpb/placement.proto\x1a0internal/base/settings/settingspb/settings.proto\x1a\x1finternal/cluster/ha/state.proto\x1a*internal/cluster/rulestore/rulestore.proto\x1a&internal/cluster/write/placement.proto\x1a6internal/storage/exemplars/exemplarspb/exemplars.proto\x1a+internal/storage/pairs/pairspb/ledger.proto\x1a'internal/store/shard/shardpb/cold.proto\x1a(internal/store/shard/shardpb/entry.proto\"\xd3\f\n" +
 	"\x05State\x12\x18\n" +
 	"\acluster\x18\x01 \x01(\tR\acluster\x12\x14\n" +
 	"\x05shard\x18\x02 \x01(\rR\x05shard\x12\x1a\n" +
@@ -2099,7 +2107,8 @@ const file_internal_store_shard_shardpb_state_proto_rawDesc = "" +
 	"\x05holds\x18\xb4\x01 \x01(\v2\x13.fanout.shard.HoldsR\x05holds\x12&\n" +
 	"\x0ebacklog_before\x18\x8e\x02 \x01(\x03R\rbacklogBefore\x12C\n" +
 	"\x0ebacklog_births\x18\x8f\x02 \x03(\v2\x1b.fanout.shard.BacklogBirthsR\rbacklogBirths\x12$\n" +
-	"\rbacklog_older\x18\x90\x02 \x01(\rR\fbacklogOlderJ\x04\bQ\x10R\"\xb1\x02\n" +
+	"\rbacklog_older\x18\x90\x02 \x01(\rR\fbacklogOlder\x121\n" +
+	"\x14backlog_outage_ended\x18\x91\x02 \x01(\x03R\x12backlogOutageEndedJ\x04\bQ\x10R\"\xb1\x02\n" +
 	"\x05Holds\x12\x14\n" +
 	"\x05pages\x18\a \x03(\rR\x05pages\x12\x10\n" +
 	"\x03has\x18\b \x03(\x06R\x03has\x12\x18\n" +
