@@ -4,6 +4,8 @@
 
 **How it showed.** Seven tasks took turns, each with the same labels every time. After an outage, 2,630 of 11,210 samples got 400 under a limit that the job had never reached.
 
+A backlog that took several periods to drain lost some too (YZ5), and the same fix ends that after an outage of the cluster.
+
 **Cause.** Every series that had arrived before the current period was judged as a timely one, also one that had long been idle.
 
 **Fix.** Not for samples from before the end of the cluster's last outage. Those come to an end, so no sender can stay among them.

@@ -420,3 +420,4 @@ These were mended, ended with the design that had them, or proved to be limits t
 - [YS1](../bug-YS1-a-late-job-escapes-the-limits.md) A job that stayed late escaped the limits on series
 - [YZ1](../bug-YZ1-an-import-divides-for-ever.md) An import beside relabelling divided a part for ever
 - [YZ3](../bug-YZ3-an-import-takes-itself-for-a-sender.md) A second import takes the first for a live sender (open)
+- [YZ4](../bug-YZ4-an-import-mixes-up-equal-rivals.md) An import mixed up two merged series wherever their values were equal

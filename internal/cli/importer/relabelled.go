@@ -196,7 +196,7 @@ func (r *run) readLiveForms(ctx context.Context, some []changed, p part) (live, 
 }
 
 // shareOf returns the samples under a series' live labels, with a stale marker for each that stands for another of the claimants.
-// Where two are scraped at once, a sample stands for the first that has it, and else for neither.
+// Where two are scraped at once, a sample stands for one that has it, and else for neither. If both do, it is the one that has more of all.
 // shared says that a claimant is sent under those very labels. Its time is left out.
 func (w *writer) shareOf(c changed, has []sample, claimants []piece) (share []sample, shared bool, _ error) {
 	var own, sentAsIs []sample
@@ -222,20 +222,34 @@ func (w *writer) shareOf(c changed, has []sample, claimants []piece) (share []sa
 		}
 	}
 	share = outside(sentAsIs, has)
-	for i, s := range share {
-		hasIt := func(samples []sample) bool {
-			same := span{s.time, s.time + 1}.of(samples)
-			return len(same) > 0 && sameValue(same[0], s)
+	var likelier [][]sample
+	owns := countShared(own, share)
+	for i, rival := range rivals {
+		if n := countShared(rival, share); n > owns || n == owns && i < earlier {
+			likelier = append(likelier, rival)
 		}
+	}
+	for i, s := range share {
+		hasIt := func(samples []sample) bool { return countShared(samples, share[i:i+1]) > 0 }
 		isScraped := func(samples []sample) bool {
 			before := span{s.time - lookback, s.time + 1}.of(samples)
 			return len(before) > 0 && !before[len(before)-1].stale() && samples[len(samples)-1].time >= s.time
 		}
-		if slices.ContainsFunc(rivals[:earlier], hasIt) || !hasIt(own) && slices.ContainsFunc(rivals, isScraped) {
+		if slices.ContainsFunc(likelier, hasIt) || !hasIt(own) && slices.ContainsFunc(rivals, isScraped) {
 			share[i] = markerAt(s.time)
 		}
 	}
 	return share, len(sentAsIs) > 0, nil
+}
+
+// countShared returns how many of some samples a series has.
+func countShared(series, samples []sample) (n int) {
+	for _, s := range samples {
+		if same := (span{s.time, s.time + 1}).of(series); len(same) > 0 && sameValue(same[0], s) {
+			n++
+		}
+	}
+	return n
 }
 
 func markerAt(t int64) sample { return sample{time: t, value: math.Float64frombits(value.StaleNaN)} }

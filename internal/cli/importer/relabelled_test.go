@@ -4,9 +4,11 @@ import (
 	"context"
 	"net/http/httptest"
 	"net/url"
+	"slices"
 	"testing"
 
 	"github.com/prometheus/prometheus/model/labels"
+	"github.com/prometheus/prometheus/promql"
 	"github.com/stretchr/testify/require"
 
 	"github.com/fanoutdb/fanout/internal/cli/client"
@@ -29,4 +31,21 @@ func TestRivalsThatAreTooManyToReadDivideNoPart(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, live.of(c.live))
 	require.Empty(t, claimants)
+}
+
+func TestALiveSampleThatTwoSeriesHaveStandsForTheOneThatHasTheOthers(t *testing.T) {
+	pieceOf := func(state string, values ...float64) piece {
+		series := promql.Series{Metric: labels.FromStrings("state", state)}
+		for i, v := range values {
+			series.Floats = append(series.Floats, promql.FPoint{T: int64(i), F: v})
+		}
+		return piece{Series: promql.NewStorageSeries(series), name: series.Metric}
+	}
+	claimants := []piece{pieceOf("finished", 1, 1, 3), pieceOf("started", 1, 2, 3)}
+	live := []sample{{time: 0, value: 1}, {time: 1, value: 2}, {time: 2, value: 3}}
+	for i, want := range []int{0, len(live)} {
+		share, _, err := new(writer).shareOf(changed{pieces: claimants[i : i+1]}, live, claimants)
+		require.NoError(t, err)
+		require.Len(t, slices.DeleteFunc(share, sample.stale), want, claimants[i].name)
+	}
 }

@@ -137,7 +137,7 @@ func (t *holdTable) dropIn(page int, unwanted func(samples.ID) bool) {
 		t.pages[page] = nil
 	}
 	if t.holders == 0 {
-		*t = holdTable{}
+		*t = holdTable{impatientUntil: t.impatientUntil}
 	}
 }
 
@@ -145,6 +145,9 @@ func (t *holdTable) dropIn(page int, unwanted func(samples.ID) bool) {
 func (m *Machine) forgetHolds() {
 	t, seal := &m.holds, m.seal.Through
 	maps.DeleteFunc(t.impatientUntil, func(_ uint64, until int64) bool { return until <= m.stamp })
+	if len(t.impatientUntil) == 0 {
+		t.impatientUntil = nil
+	}
 	for id, h := range t.whole {
 		if h.end() <= seal {
 			t.keepOnlyHolder(id)
@@ -185,7 +188,7 @@ func (holdsPart) reset(m *Machine) { m.holds, m.untold = holdTable{}, untold{} }
 
 func (holdsPart) save(m *Machine, s *shardpb.State) {
 	t := &m.holds
-	if t.holders == 0 && m.untold.ids == 0 {
+	if t.holders+len(t.impatientUntil) == 0 && m.untold.ids == 0 {
 		return
 	}
 	p := &shardpb.Holds{UntoldIds: uint32(m.untold.ids), UntoldThrough: m.untold.through, Holders: make([]uint32, 0, t.holders)}
